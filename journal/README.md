@@ -178,21 +178,37 @@ The notes on [bugs](bugs/README.md) have their own index.
 
 ## The work on 6.0.0
 
+- [beat](beat.md): A busy gateway works to a beat.
+- [cold-messages](cold-messages.md): Why new gateways refused messages.
+- [cost-of-xml](cost-of-xml.md): The cost of reading a message.
 - [courier-and-followups](courier-and-followups.md): The courier, returns and status requests as state machines.
 - [engine](engine.md): One engine for payments by message.
+- [figures-of-6.0.0-on-machines](figures-of-6.0.0-on-machines.md): The figures of 6.0.0 on separate machines.
+- [figures-of-6.0.0](figures-of-6.0.0.md): The figures of 6.0.0, in turn with 5.0.0.
+- [final-record](final-record.md): The final record.
 - [flags-of-a-gateway](flags-of-a-gateway.md): A gateway compiles without the rare branches.
 - [headroom](headroom.md): One rule admits work.
 - [letters](letters.md): The way of a letter: its pace, its relay and its copies.
 - [limping-members](limping-members.md): A member that limps gives way to a sound standby.
+- [longer-beats](longer-beats.md): The beat goes by how busy the host is.
 - [message-benchmark](message-benchmark.md): The benchmark of payments by message.
+- [message-horizon](message-horizon.md): A horizon for what messages leave.
 - [message-record](message-record.md): A record of payments by message.
+- [message-windows](message-windows.md): Why messages collapsed with idle cores.
 - [messages-need-version-4](messages-need-version-4.md): Messages need version 4 of the rules.
+- [mirror](mirror.md): The mirror between a bank's gateways.
+- [national-wait](national-wait.md): The national wait.
+- [old-fault-scripts](old-fault-scripts.md): The scripts of earlier bugs, on the new engine.
 - [one-store](one-store.md): One store and one reader for each bank.
 - [payee](payee.md): The payee's machine.
 - [payer](payer.md): The payer as one machine for each payment.
 - [queue](queue.md): A payment that may wait.
 - [quick-ci](quick-ci.md): A quick run before every merge, and stages side by side.
+- [record-of-payments](record-of-payments.md): The record of payments.
+- [rivals-record](rivals-record.md): A record of rivals under version 5.
+- [statement-texts](statement-texts.md): Statements that name their payments.
 - [steady-clock](steady-clock.md): A node's time does not follow a step of its clock.
+- [token-limits](token-limits.md): Limiting a token, and signing off.
 - [two-refs-at-the-switch](two-refs-at-the-switch.md): One payment can have two refs at the switch to version 4.
 - [window](window.md): The ledger credits a payment once.
 

@@ -136,3 +136,5 @@ The design guessed that turns would make the work cheap. At 3,000 a second over 
 
 Those four threads come from the flag `ActiveProcessorCount=8`, which a gateway on a shared host gets. With 16, one run carried 10,000 a second with a p99 of 193 ms, at 0.84 ms for a payment sent and one received.
 Its load rose more gently, so the flag's gain by itself is not known. With the default, one run carried 7,000. One of five cold starts at 3,000 a second timed 14,564 payments out while it warmed up.
+
+[The beat](beat.md) has the profile of a whole machine, and what was done next. The drill `message-cost` repeats the measurement above.

@@ -20,6 +20,38 @@ Eight judges could hold or refuse a payment, each in a unit of its own: `Backlog
 
 Those for writes and the queue come from the old judges. The others were set against the unit tests and the simulator. The simulator runs the uses for the queue and the payee. It has no HTTP, so the others run only on the tests' own clocks.
 
+## The other tuned numbers
+
+The manual describes these without their numbers, which are no promise.
+
+| What | Number |
+|---|---|
+| What a calm gateway may have open | Three seconds of its best recent rate |
+| What it keeps open while it is behind | What it finishes in half a second to a second |
+| When it takes bursts again | After two seconds with no refusal |
+| A payee that is sent all its offers | One that says nothing for a second, or answers far out of order |
+| Open offers to a payee that is late | 2,000 |
+| A payee whose gateways are behind with their letters | By a second |
+| A flood, and the rate to which it is held | Over 600,000 transfers a second, and 40,000 |
+| An array that waits for its bank to open | One of over 16 KiB, in a process's first 15 s. It gets 503 after 1.5 s without a quorum |
+| The wait of a request whose caller has closed its side | 250 ms |
+| Final statuses that a process remembers for resends | 32,768 |
+
+For example, a gateway certifies 50,000 transfers a second and is sent 150,000. It accepts everything for about two seconds, until three seconds' worth is waiting. From then on it accepts about as much as it certifies, and an accepted transfer waits for about half a second.
+
+Each kind of work counts against the heap's budget as follows.
+
+| Work | Counts | Until |
+|---|---|---|
+| A request | 5 times its body, 17 times for a message, and 21 times for a pacs.008 | Its answer has left |
+| Each transaction of those | 1 to 6 KB, or up to 12 KB if it is flagged as a duplicate. A pacs.008's weight includes 12 times its body for this | The same |
+| An accepted operation | 200 bytes | It is indexed, whether or not its caller waits |
+| An offer or return that this bank sends | 3 times its text, and 4 KiB | It has ended |
+| Other banks' offers and messages | Apart, within an eighth of the heap | They have ended, or been acknowledged |
+| Ended offers and their outcomes | Within a quarter of that eighth, or 512 KiB a bank | Newer ones need the room. Credits are then read from the feed again |
+| A page of the feed | 200 bytes an entry | It has left |
+| A statement or report | 1 MiB, or 14 MiB beyond 2,048 entries | It has left |
+
 ## What could not become that rule
 
 | Part | Why it stays |
@@ -73,6 +105,44 @@ There were 274,641 refusals with 429, and 80,118 calls got no answer in time. Of
 The capacity of two cores was not found, so 6,000 may be far more than three times it. Still, the more was offered the less was certified, so **the 80% is not met at this load, and an overload can still feed itself.** The drill itself has not been run to its end.
 
 The cause was not measured. A guess is that refusals take the cores: a refused message is read whole, summed, and parsed up to its first element, and each unanswered call brings a new connection. The build had [the three later cures](bugs/overloads-that-were-none.md), of which two admit more, and was not compared with one that lacks them.
+
+### Where the collapse came from
+
+Profiles of that gateway at 6,000 a second showed four things. They were taken on two cores of their own, while the nodes and the benchmark shared a crowded machine.
+
+`up` counts the cluster's six processes against the gateway's two cores, so it gets the sandbox's flags: the quick compiler alone, the serial collector and **one socket thread**. All figures here are of such a gateway. That thread was full, so polls and verdicts waited behind refusals.
+
+| Cause | Cure | Its gain by itself |
+|---|---|---|
+| A refusal was thrown, and each stage of its future recorded a stack trace. A parser was made to tell a payment from a verdict | The answer is a constant, and the bytes are searched | Those parts were a fifth of the socket thread's samples, and are gone. A refusal still took about 90 µs |
+| Decoding the head, routing and encoding the answer were about half of the rest | `RepeatedRefusal`: a connection that gets the same head again asks only the door and the handler's test of the body | Offered 6,000 a second for 30 s, a new gateway certified 103 and 86 a second with it, and 9 and 11 without. At a seventh of that load it made no difference |
+| The lobby closed new connections whose requests were unread. It allowed for rounds of 4,096 sockets, and a gateway's have 4. Each caller dialled again, and drove out the next | It also waits for three times the sockets' lag | A cold start at 3,000 a second left 17,000 to 20,000 calls unanswered in four runs, and none in any since |
+| The queue in the sockets was reckoned by the rate of finishing, which is tiny in a cold process. So it stayed calm for 6 s, with every request 1.5 s late | That queue is reckoned by the rate of arrival | In the unit test, it refuses at a lag of 1.65 s in place of 2.4. Not timed on processes |
+
+These were tried and not kept.
+
+| Option | Result |
+|---|---|
+| More patience and a longer horizon, taking turns every 6 s in one run | 676 a second as it is, 763 with 200 and 800 ms, and 791 with 400 and 1,500. The spans ranged over 300 or more, and waits were two and four times as long |
+| Four times the least room, in the same run | 701 a second |
+| A young heap of 128 MB in place of 32 | The collector's thread fell from about 0.13 cores to 0.07. The rate rose by 5 to 30% in four pairs of runs. It would add 100 MB to every sandbox, so it is left open |
+| Two socket threads | No better in any of four pairs, and a quarter worse in one |
+
+### The drill on two cores
+
+**The 80% is still not shown.** No answer was wrong in any run.
+
+| Machine | Build | Capacity found | Cold | Warm | The light load of 300 a second |
+|---|---|---|---|---|---|
+| 32 cores at a load of 45 to 80 | Before `RepeatedRefusal` | 1,156 | 39% | 51% | Served |
+| 32 other cores, with these three runs side by side | All cures | 281 | 90% | 124% | Served |
+| | | 264 | 100% | 141% | 2,743 refusals, so the drill failed |
+| | | 279 | 102% | 135% | 1,989 refusals, so the drill failed |
+
+The last three shares prove little. The clusters crowded one another, and the host withheld a tenth of the CPU time. Even the light load was about the capacity, so the drill took the rate of an overload for that, and the warm process beat it. Against the warm overload's own rate, the cold one certified about three quarters.
+Why that machine's capacity was a quarter of the first's is not known. Its build also had the record of payments.
+
+A gateway with the flags of a real host of two cores was not drilled. With the optimising compiler switched on, that took 0.6 to 0.8 cores for the whole first minute, so its cold share is likely to be lower.
 
 ### Other checks
 

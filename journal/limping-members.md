@@ -71,4 +71,16 @@ The medians of the first row are as 1.06 to 1. The kill and the swaps set that r
 The earlier judge was not timed in this drill. The second swap waits for the rate of version 4, and version 5 allows f+1 at once.
 
 `CalmSeatsTest` with `-Dcalm.minutes=60` simulated an hour with seven members and three standbys, twice: with the noise of [noisy members](noisy-members.md) and with crowded members.
-No seat changed hands. No hour has run on real processes. Of nine cases of `LimpingTest` that were run on the earlier judge, eight failed.
+No seat changed hands. [Runs on separate machines](national-wait.md#both-deployments-under-version-5) came later. Of nine cases of `LimpingTest` that were run on the earlier judge, eight failed.
+
+### An hour on real processes
+
+`sites reference --rate 1000 --accounts 1000000 --seconds 3600` ran once, on 13d5c89d, and **failed: five seats changed hands.** We had guessed that eight cores would carry it. The ten nodes, the delay lines and the load took 7.5 of them, on a machine whose other cores were overloaded. So it was no calm hour.
+
+| Seconds | Median wait of a typical quarter second, ms | Longest wait, ms | Swaps |
+|---|---|---|---|
+| 0 to 100, while all were still compiling | 2,023 | 21,711 | 3 |
+| 100 to 300 | 102 | 1,541 | 2 |
+| 300 to 3,600 | 73 | 2,548 | 0 |
+
+All 3.6 million answers were right. The swaps did not churn, since none came in the last 55 minutes. But members that all starve do not starve evenly, and some are then judged slow. An hour on a machine with cores to spare has not been run.

@@ -79,5 +79,5 @@ over and ends, and closes nothing. The planned stop now asks for them, at its be
 
 ## Left for later
 
-Nothing is trimmed. A horizon needs the credits' tables split by time, as those of days are. A ceremony still scans all credits. Damage to a day's table restores the
+Trimming, and a ceremony that scans no credits, came with [the horizon](message-horizon.md). Damage to a day's table restores the
 whole store.

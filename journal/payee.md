@@ -13,7 +13,7 @@ place in five sets, so no test could list its states. Showing a `ref` six times,
 |---|---|---|
 | `OfferMachine` | Its id's shard | Takes a stage and an event to a stage and effects. It has no clock, store or future |
 | `OfferShard` | Likewise | Reads a letter's XML, keeps the offers of one id together, and does their effects once a turn |
-| `Clearance` | Likewise | Answers whether an acceptance may leave. Under version 4 of the rules that is `Reservations`, with one submission a turn |
+| `Clearance` | Likewise | Answers whether an acceptance may leave. Under version 4 of the rules that is `Reservations`, with one submission a turn, and [under version 5](window.md#the-gateways-half) `Lookout` |
 | `PayeeHub` | The bank's hub | Holds room for a letter, takes the first verdict, fills the inbox, tells credits, and signs |
 
 The design had six states, and the code has ten. `Held` is an offer that waits for news, and so costs the store nothing meanwhile. `Answered` is `Accepted` and `Rejected`.
@@ -21,7 +21,7 @@ The design had six states, and the code has ten. `Held` is an offer that waits f
 
 `OfferMachineTest` walks every run of the machine. It holds that no acceptance leaves without a verdict, the checks and a clearance, or after a rejection or a known copy.
 
-Version 5 of the rules needs another `Clearance`, and `seen` in the event `Cleared`. A repeated offer already asks again, so its acceptance would be signed anew.
+Under version 5 of the rules the event `Cleared` carries `seen`. A repeated offer asks again, so its acceptance is signed anew.
 
 ## Where a verdict is heard
 

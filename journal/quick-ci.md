@@ -35,6 +35,31 @@ After that run, real processes got 15 cores and the rest 9, which also take over
 
 In a third run the host took half of the virtual machine's time. The upgrade drill then failed on its own eight cores before anything was upgraded, since 5.0.0 never kept up with its load. So the fault run and the upgrade now come last, with nothing beside them. By their earlier times that adds about six minutes.
 
+Later the Java tests got all 32 cores, with twelve JVMs for real processes in place of seven, and `OldIdsTest` was cut in two. The upgrade now runs beside the fault run and the TypeScript client's tests, which takes 293 s where the two drills took 405.
+A whole run on a fresh machine then took 1,326 s, against 1,548 before. The suite had grown from 4,570 tests to 4,760 meanwhile, so the two are not alike. Real processes took 918 s, and the simulator 830 on its twelve cores. **The ten minutes are missed,** and both halves now end together, so only less CPU can help.
+
+The next run took 1,558 s, and twelve JVMs slowed some classes fourfold. `SpellingsWithShortSealsApiTest` then outlasted the minute for which a short seal counts, and failed in three runs of three. We first took that for the queue's short wait.
+Each of its cases now has a ledger that has just switched, and there are ten JVMs, which is two cores for each as before.
+
+## Real processes with nothing beside them
+
+With ten JVMs on twenty cores, a later run failed in `DemoTest`. Its logs showed round trips of 400 ms on loopback and 15 blocks in 30 s, on a machine whose load had been over 100 for a quarter of an hour. Nearly every whole run had lost one such test, and each time another.
+We had believed that running both halves side by side saved time. It did not, since starved processes time out, retry and compile for longer.
+
+Now all that only computes runs first, on all cores. Real processes follow in seven JVMs, and the demo runs alone. No test was changed for this.
+
+| One run each, on 32 cores | Side by side | One after the other |
+|---|---|---|
+| The simulator | 830 s | 423 s |
+| Real processes | 918 s | 637 s, and 28 for the demo |
+| `LostRostersTest`, the longest of them | 868 s, in the run that failed | 367 s |
+| All of `.ci/run` | 1,242 to 1,558 s | 1,531 s, with the installs and the build of 5.0.0 |
+| The machine's load, in the tests of real processes | About 100 to 300 | 21 to 64 |
+
+**The ten minutes are missed by a factor of 2.5.** The Java tests alone take over 19,000 s of CPU, which is ten minutes of all 32 cores, and the upgrade drill takes five minutes by the clock.
+
+In a simulator's JVM the profile is flat, and the compilers take about as much CPU as the tests in the first minute. The serial collector saved 9% of the CPU in one run, and no time.
+
 ## Faults that never struck
 
 The simulator's network now fails a test whose rule never touched a message. That exposed rules in 27 files.

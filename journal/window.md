@@ -1,7 +1,6 @@
 # The ledger credits a payment once
 
-This is the design of version 5 of the rules, and `model/window.py` and `model/stopwatches.py` are its models. **The ledger has its half. The gateways do not have theirs yet:** they still reserve, and send the old kind of transfer.
-So only tests can reach the version. They set `MERIDIAN_TEST_RULES=5` for real processes, and `Build` is the one place that reads it. Every node of this build executes version 5, but without the variable none says that it knows it.
+This is the design of version 5 of the rules, and `model/window.py` and `model/stopwatches.py` are its models. Only tests could reach the version until an independent record had passed. New ledgers are now founded on it.
 
 ## The problem
 
@@ -78,11 +77,11 @@ A ceremony that voids the switch runs under version 4, and has [that version's b
 
 1. A plain transfer or a posted hold under the payment's id no longer stops an offer if it is credited after `seen`. The same goes for a
    sealed one that was paid unasked by a bank over its quota. The model bounds the gap by the payer's 2 s, and it is usually about
-   100 ms. Listing every plain transfer would more than double the cost of executing one, by a guess. The gateway is to raise an
+   100 ms. Listing every plain transfer would more than double the cost of executing one, by a guess. The gateway raises an
    alert when its feed shows both.
 2. A signed transfer that is ordered more than about 8 s of running time after its verdict can be rejected before a longer deadline. Under a lying leader that is 6 s.
 3. The ledger cannot check a verdict. A payer that lies about `seen` or `match`, or uses the old kind of transfer, has paid unasked with its own money. If its transfer is linked or over its
-   quota, it is not listed, and an honest rival pays too. The payee's system may have accepted both, so the alert of the first point must count seals that say *accepted*.
+   quota, it is not listed, and an honest rival pays too. The payee's system may have accepted both, so the alert of the first point counts seals that say *accepted*.
 4. If one amount is under half of the other, both can be credited, as today. Only a bank's first use of an id counts as a copy, also as today.
 
 ## What the model changed
@@ -114,6 +113,54 @@ A page of the feed proves its `RulesStamp`, which has the version and the branch
 
 **Quotas.** The ledger cannot know which bank is the largest, so every governor may send a quarter of the burst. A shared pool on top would be smaller, but then a flood could
 take what a payer had counted on. Deriving the quota from a bank's share of the log needed no new field, but gave 970 participants 16 million entries.
+
+## The gateways' half
+
+| Part | Does |
+|---|---|
+| `Lookout` | The payee's `Clearance` once its feed has a stamp. On a ledger that was founded on version 5 it says yes in the same turn |
+| `RowWalks` | The walk along a payment's row, which `Lookout` shares with `Reservations` |
+| `OfferShard` | Takes `seen` and `branch` from the last page that its own offers have met, at the moment that it accepts |
+| `WindowWatch`, `OwnCredits` | The writer's age of acceptances, and its count |
+| `SecondCredits` | The alert. It runs only when the index already has another bank's credit under an id |
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Where the payer's duties live | In the writer's admission. A spare's calls and those that a new life signs again all pass there | In the payment's machine, which knows neither what the writer has signed nor when it will |
+| Whether the hub checks the age too | Yes, with the same test. A stale verdict wins its gateway no head start, and the offer is repeated after 200 ms | Only the writer. Each round would then follow the last at once, and a lagging gateway could keep answering first |
+| Where the window's facts come from | The proof of the bank's head that every gateway asks for twice a second, and one more after an opening | A question of its own for each turn |
+| What happens at the quota | The writer holds the transfer, and looks again at each proof. After 2 s it is stale, and is offered again | Answering `pending` at once. Each waiting payment would poll, and none would keep its place |
+| When the old reservations are looked up | While the payee's system thinks, once for each turn, and for good | Stopping some hours after the switch, which is the clock that the model had just got rid of |
+| A release after the switch | None is written. A rival of an old offer that ended unpaid waits for its deadline, unless its gateway saw that end | Writing one for each declined payment, though next to none has a reservation |
+
+The design missed one case. **A writer that was paused has no news,** so the height that it had proved 2 s before is as old as the verdict that it wakes with. It now signs no check unless it has asked for a proof in the last 3 s,
+and after such a gap it goes by the first new height, as a new one does.
+
+A spare's lot ends at its first open answer, so transfers that are on their way can hear `stale_acceptance` too. The machine therefore looks at its ids before it offers again.
+
+**The wait in the simulator** has every trip and timer, and no time for work. Five sites were 20 ms apart by round trip, with the relay in a third. One bank sent 1,000 payments 7 ms apart, and the payee's system answered at once.
+
+| Median and p99, in ms | The payer's status | The payee's credit |
+|---|---|---|
+| Version 4 | 165, 234 | 228, 305 |
+| Founded on version 5 | 71, 77 | 137, 158 |
+| Switched to it | 71, 77 | 137, 158 |
+
+**Real processes** ran `sites reference --via messages --rate 1000 --banks 10 --accounts 100000 --seconds 15 --bench='--warmup 35'` on 32 cores, three times each in turn. That times a payment until *both* banks have heard,
+so **the goal of 90 ms at the payer is shown only in the simulator.** About 22 cores were busy, the compilers were still at work, and other tenants took 0.4 to 6.5 cores.
+
+| | Median, ms | Worst bank's p99 | Gateways' CPU for a payment, ms |
+|---|---|---|---|
+| Version 4 | 252, 341, 251 | 366, 580, 354 | 8.5, 8.0, 7.6 |
+| Version 5 | 168, 144, 152 | 300, 216, 236 | 8.4, 7.6, 7.8 |
+
+The first run of version 4 rejected 51 payments in its warm-up. What is left of the payee's wait is its feed, which takes about 65 ms longer than the payer's certificate.
+
+**Unasked copies.** On real processes, a bank paid a copy unasked, and another offered the payment the moment that this was certified. None of 60 sealed copies of at least half the amount was paid again, and the ledger itself declined 50 of them.
+**Of 30 plain copies, 25 were,** where version 4 pays none. That is the case that was given up.
+
+**Seeds.** The first 200 seeds of the plot `rivals` paid 8,657 offers. The ledger declined 750 rivals, and paid 92 acceptances of version 4 after the switch. No transfer was too old, and nothing was credited twice.
+With no check in the transfer the first seed credits twice, and with no look at old reservations the fourth. That plot holds no ceremony. `MessageSeedsTest` holds one on either side of the switch, with no rivals, and `VoidedReservationTest` has a rival of a voided payment.
 
 ## The voting rule
 
@@ -162,7 +209,7 @@ Every median lies within the range from before. But that range is wide, so these
 So the window takes 5 to 8% of a core, as the prototype did. A credit weighs 52 bytes, where the prototype's weighed about 80. With 30 governors and 969 participants all at their quotas, 7.1 million credits
 took 351 to 354 MiB. That raises a node's least heap from 1,905 MiB to 2,543, and the governors' quotas are 70% of the rise. The bound counts the window from the moment that the switch is enacted.
 
-A fault run of 120 s on a ledger that was founded on version 5 broke no promise. Its gateways still reserved, so its sealed transfers were listed and none was checked.
+A fault run of 120 s on a ledger that was founded on version 5 broke no promise. That was before the gateways had their half, so its sealed transfers were listed and none was checked.
 
 ## An attempt to break it
 
@@ -181,6 +228,23 @@ These held in the model: two ceremonies, of which the second may void the first 
 
 These were only argued. A release follows the use of the holder's id, so a kept prefix never has it alone. An index that lags is the weakening `early`. One with a horizon
 keeps an id for far longer than an acceptance lasts. An early certificate is as final as any, so `seen` may rest on it. Of a payer's two gateways only the writer signs.
+
+## What making it the default showed
+
+**A payee whose feed lagged by 2 s was paid nothing.** In `StarvedHostsTest`, an offer behind another bank's bulk of 300 was paid under version 4, and ended in `AB05` under version 5. Each acceptance was
+stale, so the offer was repeated, which loaded the payee further. The 2 s served two ends, which are now apart.
+
+| End | Rule |
+|---|---|
+| A plain copy from well before the offer stops it | `seen` is at least the height that the payer had proved 2 s before it first made the offer |
+| The window does not decline the transfer before its deadline | `seen` is at least the height of 2 s ago, or else that of 8 s before the deadline |
+
+Raising the 2 s to 6 also passed that test, but would have tripled the first gap and left a long deadline only 4 s for ordering. The model has the strict rule alone. Its careless payers show that no second credit rests on either.
+
+**Three liars of the tests, and a member's warm-up, opened their chains with no branch.** Under version 5 they would have applied nothing, and no test would have said so. An opening must now name one.
+
+**The cost table moved.** With 1,000 banks, gateways send a tenth more bytes in its half second. The bytes are in their reports of certificates, and the cause was not found. The waits are the same.
+The table's 234 blocks a second against 204 are chance: over 2 s, two seeds gave 218 and 227 against 216 and 228.
 
 ## The model
 

@@ -78,6 +78,7 @@ WEAKENINGS = {
     "local": Weakening("disks", "a cancel only deletes the row", UNCANCELLED),
     "unheld": Weakening("ceremony", "the queue goes on by itself after a ceremony", UNCANCELLED),
     "flag": Weakening("ceremony", "only a gateway's disk says that the queue is held", UNCANCELLED),
+    "restamped": Weakening("ceremony", "a row counts as new from when a twin has fetched it", UNCANCELLED),
     "rejections": Weakening("ceremony", "the bank does not cancel what it had heard to be rejected", UNCANCELLED),
     "expiries": Weakening("ceremony", "it does not cancel what it had heard to have run out", UNCANCELLED),
 }
@@ -89,6 +90,7 @@ class Gateway(NamedTuple):
     is_ahead: bool = False  # Its position is beyond the end of its twin's rows, so it seems to have them all.
     verdict: str = ""  # PAY or REJECT. Like all that follows, it is lost with the process.
     has_offered: bool = False
+    is_new: bool = False  # Its row was stored after the ceremony, which therefore does not hold it.
 
 
 class Proof(NamedTuple):
@@ -166,14 +168,17 @@ class Rules(NamedTuple):
     def store(self, s: State, at: int) -> Iterator[Step]:
         """A row never changes. Each gateway fetches its twin's, from a position that it keeps beside its own rows."""
         own, twin = s.gateways[at], s.gateways[1 - at]
+        # The bank's system sends it until it hears that it is queued, or has ended.
         if not s.is_queued:
-            yield with_gateway(s, at, own._replace(has_row=True))
+            if not own.has_row and not s.unpaid:
+                yield with_gateway(s, at, own._replace(has_row=True, is_new=s.restarts > 0))
             if own.has_row and (twin.has_row or twin.is_ahead or self.weak == "one-disk"):
                 yield s._replace(is_queued=True)
         is_sent = twin.has_row and not own.is_ahead and not (self.weak == "pushed" and s.was_pushed)
         if is_sent and not own.is_whole:
             yield Sight(RESTORED)
-        fetched = with_gateway(s, at, own._replace(has_row=own.has_row or is_sent, is_whole=True))
+        is_new = own.is_new if own.has_row else is_sent and (s.restarts > 0 if self.weak == "restamped" else twin.is_new)
+        fetched = with_gateway(s, at, own._replace(has_row=own.has_row or is_sent, is_whole=True, is_new=is_new))
         yield fetched._replace(was_pushed=self.weak == "pushed" and (s.was_pushed or is_sent))
         if self.weak == "deleted" and outcome_of(s):
             yield with_gateway(s, at, own._replace(has_row=False))
@@ -187,7 +192,7 @@ class Rules(NamedTuple):
             if self.weak != "endless":
                 yield self.sign(s, EXPIRE)
             return
-        if s.is_held:
+        if s.is_held and not own.is_new:
             yield Sight(HELD)
             return
         if own.verdict:

@@ -30,7 +30,7 @@ on() (
   "${@:3}"
 )
 
-# giving_way COMMAND...: runs it at a low priority. It is for use after `on`, whose subshell it slows.
+# giving_way COMMAND...: runs it at a low priority. It is for use after `beside` or `on`, whose subshell it slows.
 giving_way() {
   ((cores < 16)) || renice -n 10 -p "$BASHPID" >/dev/null || true
   "$@"

@@ -99,6 +99,46 @@ tests:
       - expr: count by (alertname, bank) (ALERTS{alertstate="firing"})
         eval_time: 6m
         exp_samples: [{ labels: '{alertname="MeridianPaymentsFailing", bank="B01"}', value: 1 }]
+  - name: a small bank's outage alerts on both sides, and the usual rejections and resends do not
+    interval: 1m
+    input_series:
+      - { series: 'meridian_gateway_messages_total{bank="B01", direction="sent", counterparty="B02", status="ACSC"}', values: 0+9000x10 }
+      - { series: 'meridian_gateway_messages_total{bank="B01", direction="sent", counterparty="B02", status="RJCT", code="AC03"}', values: 0+300x10 }
+      - { series: 'meridian_gateway_messages_total{bank="B01", direction="sent", counterparty="B02", status="PDNG", reason="not_yet_due"}', values: 0+9000x10 }
+      - { series: 'meridian_gateway_messages_total{bank="B01", direction="sent", counterparty="B03", status="RJCT", code="AB05"}', values: 0+4x10 }
+      - { series: 'meridian_gateway_messages_total{bank="B01", direction="sent", counterparty="B04", status="RJCT", code="AC03"}', values: 0 0 0 0 1 1 1 2 2 2 2 }
+      - { series: 'meridian_gateway_messages_total{bank="B03", direction="received", counterparty="B01", status="RJCT", code="AB05"}', values: 0+4x10 }
+    promql_expr_test:
+      - expr: count by (alertname, bank, direction, counterparty) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - { labels: '{alertname="MeridianMessagesRejected", bank="B01", direction="sent", counterparty="B03"}', value: 1 }
+          - { labels: '{alertname="MeridianMessagesRejected", bank="B03", direction="received", counterparty="B01"}', value: 1 }
+  - name: an inbox alerts once no gateway of its bank is polled, unless the bank only pays
+    interval: 1m
+    input_series:
+      - { series: 'meridian_gateway_inbox_unpolled_seconds{bank="B01", instance="a"}', values: 0+60x5 }
+      - { series: 'meridian_gateway_inbox_unpolled_seconds{bank="B01", instance="b"}', values: NaN NaN NaN NaN NaN NaN }
+      - { series: 'meridian_gateway_inbox_unpolled_seconds{bank="B02", instance="a"}', values: 0+60x5 }
+      - { series: 'meridian_gateway_inbox_unpolled_seconds{bank="B02", instance="b"}', values: 0x5 }
+      - { series: 'meridian_gateway_inbox_unpolled_seconds{bank="B03", instance="a"}', values: NaN NaN NaN NaN NaN NaN }
+    promql_expr_test:
+      - expr: count by (alertname, bank) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{ labels: '{alertname="MeridianInboxNotPolled", bank="B01"}', value: 1 }]
+  - name: a bank that has signed off alerts only if it forgets to sign on
+    interval: 1m
+    input_series:
+      - { series: 'meridian_gateway_signed_off{bank="B01"}', values: 1x130 }
+      - { series: 'meridian_gateway_inbox_unpolled_seconds{bank="B01"}', values: 0+60x130 }
+      - { series: 'meridian_gateway_messages_total{bank="B02", direction="sent", counterparty="B01", status="RJCT", code="AB08"}', values: 0+50x130 }
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 30m
+        exp_samples: []
+      - expr: count by (alertname, bank) (ALERTS{alertstate="firing"})
+        eval_time: 125m
+        exp_samples: [{ labels: '{alertname="MeridianSignedOff", bank="B01"}', value: 1 }]
   - name: a member alerts when its stages add up to a long wait
     interval: 1m
     input_series:
@@ -154,6 +194,35 @@ tests:
       - expr: count by (alertname, bank) (ALERTS{alertstate="firing"})
         eval_time: 35m
         exp_samples: [{ labels: '{alertname="MeridianGatewayBackupStale", bank="B01"}', value: 1 }]
+  - name: only a backup that stays on its data's disk alerts
+    interval: 1m
+    input_series:
+      - { series: 'meridian_gateway_backup_shares_disk{bank="B01"}', values: NaN 1x20 }
+      - { series: 'meridian_gateway_backup_shares_disk{bank="B02"}', values: NaN 1x2 0x18 }
+    promql_expr_test:
+      - expr: count by (alertname, bank) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="MeridianBackupSharesDisk", bank="B01"}', value: 1 }]
+  - name: a disk alerts two weeks before it is full, and a gateway's before it is half full
+    interval: 4m
+    input_series:
+      - { series: 'meridian_disk_size_bytes{instance="node"}', values: 10000x400 }
+      - { series: 'meridian_disk_free_bytes{instance="node"}', values: 9000-2x400 }
+      - { series: 'meridian_disk_size_bytes{instance="slow node"}', values: 10000x400 }
+      - { series: 'meridian_disk_free_bytes{instance="slow node"}', values: 9000-1x400 }
+      - { series: 'meridian_disk_size_bytes{instance="gateway"}', values: 10000x400 }
+      - { series: 'meridian_disk_free_bytes{instance="gateway"}', values: 9000-1x400 }
+      - { series: 'meridian_gateway_can_pay{instance="gateway", bank="B01"}', values: 1x400 }
+      - { series: 'meridian_disk_size_bytes{instance="slow gateway"}', values: 10000x400 }
+      - { series: 'meridian_disk_free_bytes{instance="slow gateway"}', values: 9000-0.5x400 }
+      - { series: 'meridian_gateway_can_pay{instance="slow gateway", bank="B02"}', values: 1x400 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 20h, exp_samples: [] }
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 26h
+        exp_samples:
+          - { labels: '{alertname="MeridianDiskShort", instance="node"}', value: 1 }
+          - { labels: '{alertname="MeridianDiskShort", instance="gateway"}', value: 1 }
   - name: a message that runs out alerts for an hour, also if it does so at a start
     interval: 1m
     input_series:
@@ -165,6 +234,18 @@ tests:
         exp_samples: [{ labels: '{alertname="MeridianMessagesRunOut", bank="B01"}', value: 1 }]
       - expr: ALERTS
         eval_time: 68m
+        exp_samples: []
+  - name: a second credit alerts for an hour
+    interval: 1m
+    input_series:
+      - { series: 'meridian_gateway_second_credits_total{bank="B01"}', values: 0x2 1x70 }
+      - { series: 'meridian_gateway_second_credits_total{bank="B02"}', values: 0x73 }
+    promql_expr_test:
+      - expr: count by (alertname, bank) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{ labels: '{alertname="MeridianCreditedTwice", bank="B01"}', value: 1 }]
+      - expr: ALERTS
+        eval_time: 70m
         exp_samples: []
   - name: a device that stays down alerts, and one that falters does not
     interval: 1m

@@ -31,6 +31,34 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the payments of {{ $labels.bank }} are refused or left pending"
           runbook: docs/monitoring.md#meridianpaymentsfailing
+      - alert: MeridianMessagesRejected
+        # For each counterparty by itself, since a small bank's outage would be lost among a large one's payments.
+        # A bank that has signed off rejects with AB08 on purpose.
+        expr: >
+          sum without (status, code, reason) (increase(meridian_gateway_messages_total{status="RJCT", code!="AB08"}[5m]))
+          / sum without (status, code, reason) (increase(meridian_gateway_messages_total{status=~"ACSC|RJCT"}[5m])) > 0.2
+          and sum without (status, code, reason) (increase(meridian_gateway_messages_total{status="RJCT", code!="AB08"}[5m])) >= 5
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of what {{ $labels.bank }} has {{ $labels.direction }} is rejected, with {{ or $labels.counterparty \"other banks\" }}"
+          runbook: docs/monitoring.md#meridianmessagesrejected
+      - alert: MeridianInboxNotPolled
+        # One gateway that is polled is enough to be paid. The first comparison leaves out those with NaN.
+        expr: >
+          min by (job, bank) (meridian_gateway_inbox_unpolled_seconds >= 0) > 30
+          unless on (job, bank) max_over_time(meridian_gateway_signed_off[1m]) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The system of {{ $labels.bank }} has not polled its inbox for {{ $value | humanizeDuration }}"
+          runbook: docs/monitoring.md#meridianinboxnotpolled
+      - alert: MeridianSignedOff
+        expr: max by (job, bank) (meridian_gateway_signed_off) == 1
+        for: 2h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.bank }} has been signed off for two hours"
+          runbook: docs/monitoring.md#meridiansignedoff
       - alert: MeridianPaymentsSlow
         expr: >
           1 - rate(meridian_gateway_write_seconds_bucket{le="0.25"}[2m])
@@ -149,6 +177,18 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day"
           runbook: docs/monitoring.md#meridiandiskfilling
+      # A gateway's largest merge needs as much room as it has data. A trend takes a day to tell.
+      - alert: MeridianDiskShort
+        expr: >
+          (predict_linear(meridian_disk_free_bytes[3d], 14 * 86400) < 0
+            or (predict_linear(meridian_disk_free_bytes[3d], 14 * 86400) < meridian_disk_size_bytes / 2
+              and on (job, instance) meridian_gateway_can_pay))
+          and meridian_disk_free_bytes offset 1d
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be too small within two weeks"
+          runbook: docs/monitoring.md#meridiandiskshort
       - alert: MeridianClockSkew
         expr: abs(meridian_clock_skew_seconds) > 0.5
         for: 2m
@@ -170,6 +210,13 @@ groups:
         annotations:
           summary: "The newest backup of the gateway of {{ $labels.bank }} on {{ $labels.instance }} is {{ $value | humanizeDuration }} old"
           runbook: docs/monitoring.md#meridiangatewaybackupstale
+      - alert: MeridianBackupSharesDisk
+        expr: meridian_gateway_backup_shares_disk == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The backups of the gateway of {{ $labels.bank }} on {{ $labels.instance }} are on the disk of its data"
+          runbook: docs/monitoring.md#meridianbackupsharesdisk
       - alert: MeridianInboxBehind
         expr: meridian_gateway_inbox_behind == 1
         for: 2m
@@ -183,6 +230,12 @@ groups:
         annotations:
           summary: "Messages {{ $labels.way }} by {{ $labels.bank }} have run out unacknowledged on {{ $labels.instance }}"
           runbook: docs/monitoring.md#meridianmessagesrunout
+      - alert: MeridianCreditedTwice
+        expr: meridian_gateway_second_credits_total > 0 unless meridian_gateway_second_credits_total == meridian_gateway_second_credits_total offset 1h
+        labels: { severity: critical }
+        annotations:
+          summary: "Two banks have paid {{ $labels.bank }} the same payment, as {{ $labels.instance }} has seen"
+          runbook: docs/monitoring.md#meridiancreditedtwice
       - alert: MeridianKeyUnavailable
         expr: meridian_key_available == 0
         for: 30s

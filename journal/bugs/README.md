@@ -1,7 +1,7 @@
 # Bugs
 
 One note for each bug: how it showed, its cause and its cure. A note describes the code of its time. The open ones are in
-[the known issues](../../README.md#known-issues), and the decisions in [the journal](../README.md).
+[the README](../../README.md#known-issues) and [the other known issues](../../docs/known-issues.md), and the decisions in [the journal](../README.md).
 
 ## Ordering, membership and watchers
 
@@ -560,16 +560,22 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [clock-step-ends-messages](clock-step-ends-messages.md): A step of ledger time deleted waiting messages.
 - [clock-step](clock-step.md): Three seconds of fast clocks stopped payments by message for as long as the jump.
 - [copies-that-look-new](copies-that-look-new.md): Two kinds of copy of what 4.0.0 paid were paid again.
+- [copy-ends-as-too-late](copy-ends-as-too-late.md): A copy of a paid payment ends as too late.
+- [copy-with-no-date](copy-with-no-date.md): A copy of what 5.0.0 paid was paid again once it had lost its date.
 - [corrected-statement-keeps-its-id](corrected-statement-keeps-its-id.md): A statement with another date kept its ids.
 - [credit-after-a-lost-page](credit-after-a-lost-page.md): After a lost page, a return's credit came before its message.
 - [credit-forgotten-at-a-restart](credit-forgotten-at-a-restart.md): A restart made the payee's gateway forget credits for good.
+- [credit-to-another-account](credit-to-another-account.md): The cursor said `credit` for an account that nobody had accepted.
+- [cursor-closed-gaps-early](cursor-closed-gaps-early.md): The cursor passed over rejections well within its limit.
 - [cut-stream-looks-whole](cut-stream-looks-whole.md): A streamed answer that was cut off could look whole.
 - [discard-during-a-restore](discard-during-a-restore.md): A paid message was lost while its backup was sound.
 - [due-later](due-later.md): A payment that was due later could never pay.
 - [empty-date-hides-the-headers](empty-date-hides-the-headers.md): An empty date hides the header's, and a copy pays again.
 - [faults-that-destroyed-sound-files](faults-that-destroyed-sound-files.md): A fault of a gateway's disk destroyed what was sound.
+- [feigned-distance](feigned-distance.md): One liar could take away the excuse of a burst.
 - [files-that-an-opening-deleted](files-that-an-opening-deleted.md): An opening could delete the only copy of a message.
 - [first-connection-not-counted](first-connection-not-counted.md): A server did not count a connection that came as it started.
+- [full-disk-lost-texts](full-disk-lost-texts.md): A full disk left paid credits with no message.
 - [gateway-forgets-a-vote](gateway-forgets-a-vote.md): A gateway that alone had seen a false vote forgot it at a restart.
 - [guessed-sandbox](guessed-sandbox.md): A gateway guessed that it was in a sandbox, and took a tmpfs for a disk.
 - [indexes-hold-their-filters](indexes-hold-their-filters.md): A gateway's memory grew with its indexes of credits and holds.
@@ -580,27 +586,42 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [locked-bucket-takes-no-upload](locked-bucket-takes-no-upload.md): A bucket with Object Lock refused every upload.
 - [long-wait-in-an-upgrade](long-wait-in-an-upgrade.md): A bank once waited 14.7 s in a rolling upgrade.
 - [marks-that-hid-credits](marks-that-hid-credits.md): A missing or foreign mark hid unacknowledged credits.
+- [message-begins-a-new-life](message-begins-a-new-life.md): A message that came again as its receiver started was kept for seven more days.
 - [misquoted-type](misquoted-type.md): A return was paid though it misquoted its payment's type.
 - [moved-close](moved-close.md): A date was due by the schedule, and not by the day that was open.
 - [objections-that-were-not-read](objections-that-were-not-read.md): A payment was made though its report objected.
 - [old-credit-shrinks-a-gap](old-credit-shrinks-a-gap.md): One old credit made an inbox forget newer ones.
+- [old-key-gone-before-its-last-commit](old-key-gone-before-its-last-commit.md): A member destroyed its old key before the block that replaced it was certified.
+- [old-message-is-never-delivered](old-message-is-never-delivered.md): A resent return or pacs.009 never arrived once its credit was forgotten.
 - [outcome-before-its-message](outcome-before-its-message.md): The inbox gave outcomes of what the bank had not seen.
 - [overloads-that-were-none](overloads-that-were-none.md): Three things that the one rule took for an overload.
 - [own-floor-looks-fresh](own-floor-looks-fresh.md): An `own_floor` read looked fresh, and was not.
+- [own-return-as-a-plain-debit](own-return-as-a-plain-debit.md): A camt.054 gave a bank's own return as a plain debit.
+- [page-showed-other-text](page-showed-other-text.md): The bank's page showed other text than was sent.
 - [participant-gets-opening-balances](participant-gets-opening-balances.md): A participant was given every bank's opening balances.
 - [parties-left-in-a-backup](parties-left-in-a-backup.md): Offers' parties stayed in a backup until it was deleted.
+- [queued-copy-refunded](queued-copy-refunded.md): A queued copy of a paid payment ended with the advice to refund it.
+- [queued-count-voided](queued-count-voided.md): A ceremony let a queued payment pass its token's sum for the day.
+- [queued-from-no-account](queued-from-no-account.md): A queued payment from an account that does not exist waited for funds.
+- [queued-without-a-record](queued-without-a-record.md): A queued payment was missing from the record, and so was its end.
+- [record-unaware-of-gaps](record-unaware-of-gaps.md): A gateway's record took itself for whole when it was not.
+- [released-twice](released-twice.md): A bank that followed the manual gave a cancelled payment back twice.
 - [resends-take-answers-back](resends-take-answers-back.md): Resending a large bulk turned final answers back into `PDNG`.
 - [respelled-resend](respelled-resend.md): A paid payment's resend was rejected when a library respelled a time.
 - [restart-report-failed-once](restart-report-failed-once.md): A bank's `restart report` failed in a test of the ceremony.
 - [restarts-lock-the-token](restarts-lock-the-token.md): Restarts with a stale PIN could lock a hardware token.
 - [return-dated-in-another-zone](return-dated-in-another-zone.md): A return with no `RtrId` was paid twice when its date gained a zone.
+- [return-never-final](return-never-final.md): A return that was resent with no wait never heard its end.
 - [rewritten-resend](rewritten-resend.md): Two more rewritings made a paid payment rejected.
 - [row-overtakes-a-failed-read](row-overtakes-a-failed-read.md): A row of a file overtook one whose read had failed.
+- [rows-not-told-again](rows-not-told-again.md): A row that was told without its text was not always told again.
 - [salvage-deleted-sound-parties](salvage-deleted-sound-parties.md): The rescue of a damaged index deleted sound parties.
 - [short-index-ends-the-process](short-index-ends-the-process.md): A directory index that was cut short ended the gateway.
 - [skipped-version-hides-the-switch](skipped-version-hides-the-switch.md): `verify` cannot see the switch on a ledger that skipped a version.
+- [stale-sign-off](stale-sign-off.md): A gateway that woke undid a later sign-on.
 - [status-denies-what-settled](status-denies-what-settled.md): A pacs.028 said `not_settled` of what had settled.
 - [status-from-a-stale-look](status-from-a-stale-look.md): A pacs.028 said `ACSC` before the message was on two disks.
+- [strained-members-relay-nothing](strained-members-relay-nothing.md): On a ledger with no standby, no message moved while the members were strained.
 - [submit-ends-in-an-overload](submit-ends-in-an-overload.md): `submit` of a pacs.008 gave up in an overload.
 - [suspension-taken-for-a-step](suspension-taken-for-a-step.md): A suspended machine took the time that it slept for a step of its clock.
 - [unclear-consent](unclear-consent.md): A payment was made without a clear yes, and rejections were lost.

@@ -6,7 +6,7 @@
 
 **Cause.** That release left only an id and a seal, and both are hashes of the lost text.
 
-**Fix.** Such a payment holds its like of that day, unless that [looks new](../../docs/resends.md#before-version-4-of-the-rules). This release's short seals flip one bit, so that its own payments, which leave all their names, hold no like.
+**Fix.** Such a payment holds its like of that day, unless that [looks new](../../docs/earlier-releases.md#what-400-or-earlier-paid). This release's short seals flip one bit, so that its own payments, which leave all their names, hold no like.
 
 **A second step.** A copy with a new stamp or UETR still paid if it had traded an identifier. The lost text can often be guessed, and a guess can be checked against the hash. So the bank's other identifiers in the register are tried, and the copy's own texts as the `InstrId`. Where the register lacks the copy's agent, or has over 16 identifiers of its bank, a new stamp no longer frees a like payment.
 

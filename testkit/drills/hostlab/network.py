@@ -42,15 +42,24 @@ def delay(port: Port, cores: set[int], round_trips_ms: Sequence[int], tick_us: i
     program = work / "delay_line"
     if not program.exists():
         run("cc", "-O2", "-o", program, Path(__file__).with_name("delay_line.c"))
-    line, table = f"delay{port.number}", 100 + port.number
+    line, table = f"delay{port.number}", _table_of(port)
     _ip(f"tuntap add {line} mode tun", f"link set {line} mtu {MTU} txqueuelen 20000 up",
-        f"route add default dev {line} table {table}", f"route add throw 10.201.{port.site}.0/24 table {table}",
-        f"rule add iif {port.link} table {table}")
+        f"route add default dev {line} table {table}", f"route add throw 10.201.{port.site}.0/24 table {table}")
+    share_delay(port, port)
     one_way_us = [str(round_trip * 500) for round_trip in round_trips_ms]
     process = subprocess.Popen([program, line, str(tick_us), *one_way_us], start_new_session=True)
     os.sched_setaffinity(process.pid, cores)
     os.sched_setscheduler(process.pid, os.SCHED_FIFO, os.sched_param(1))
     return process
+
+
+def share_delay(port: Port, neighbour: Port) -> None:
+    """The host uses the delay line of one in its site. A line takes CPU for its ticks, however idle it is."""
+    _ip(f"rule add iif {port.link} table {_table_of(neighbour)}")
+
+
+def _table_of(port: Port) -> int:
+    return 100 + port.number
 
 
 def plug(port: Port) -> None:

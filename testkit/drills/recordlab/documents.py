@@ -1,6 +1,6 @@
 """Writes the banks' messages, by docs/payments.md and docs/returns.md."""
 from collections.abc import Sequence
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 from pacs008 import by_member, decimal, element
 
@@ -27,16 +27,17 @@ def transaction(order: Order) -> str:
         return element("TxInf", element("RtrId", order.name) + element("OrgnlUETR", order.uetr) + amount("RtrdIntrBkSttlmAmt", order.cents))
     ids = element("EndToEndId", f"E{order.case}") + element("TxId", order.name) + element("UETR", order.uetr)
     return element("CdtTrfTxInf", element("PmtId", ids) + amount("IntrBkSttlmAmt", order.cents) + element("IntrBkSttlmDt", DATE)
-                   + account("DbtrAcct", f"{order.bank}-{order.case}") + agent("DbtrAgt", order.bank) + agent("CdtrAgt", order.payee)
+                   + (agent("InstgAgt", order.bank) if order.origin else "")
+                   + account("DbtrAcct", f"{order.bank}-{order.case}") + agent("DbtrAgt", order.origin or order.bank) + agent("CdtrAgt", order.payee)
                    + account("CdtrAcct", f"{order.payee}-{CASES + order.case}") + element("RmtInf", element("Ustrd", order.policy)))
 
 
-def message(orders: Sequence[Order]) -> bytes:
+def message(orders: Sequence[Order], ahead_s: float = 0) -> bytes:
     """It has the present time as its stamp, and is otherwise always the same."""
-    first = orders[0]
+    first, stamp = orders[0], datetime.now(UTC) + timedelta(seconds=ahead_s)
     root = "PmtRtr" if first.kind == RETURN else "FIToFICstmrCdtTrf" if first.kind == PAYMENT else "FICdtTrf"
     name = first.name if first.kind == RETURN else f"M{first.case}"
-    header = element("MsgId", name) + element("CreDtTm", datetime.now(UTC).isoformat(timespec="milliseconds")) + element("NbOfTxs", str(len(orders)))
+    header = element("MsgId", name) + element("CreDtTm", stamp.isoformat(timespec="milliseconds")) + element("NbOfTxs", str(len(orders)))
     body = element(root, element("GrpHdr", header) + "".join(map(transaction, orders)))
     return f'<Document xmlns="urn:iso:std:iso:20022:tech:xsd:{first.kind}.001.09">{body}</Document>'.encode()
 

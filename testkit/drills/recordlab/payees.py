@@ -1,12 +1,13 @@
 """A bank's system as payee, by docs/payments.md. Each offer's own text says what to do with it."""
 import json
+import math
 import random
 import re
 import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from pacs008 import cents_of
@@ -21,6 +22,8 @@ REJECTION = "AC06"
 DROPPED = 0.1
 OVERDUE_S = 8
 TICKETS_AT_ONCE = 20
+# Rivals with this policy are accepted at one moment, each at a gateway that its payer's number picks. The other gateway hears later.
+SPLIT, SPLIT_BEAT_S, SPLIT_OTHER_S = "split", 0.4, 2.5
 
 
 @dataclass(frozen=True)
@@ -81,7 +84,11 @@ class PayeeSystem:
             thinking_s = {"slow": self.dice.uniform(0, 4), "late": self.dice.uniform(6, 7.2)}.get(handed.text, 0)
             offer = self.offers.setdefault(handed.ref, Offer(handed, message["ticket"], handed.at + thinking_s))
             if handed.text != "silent":
-                self.unanswered[address][handed.ref] = offer
+                self.unanswered[address][handed.ref] = self.timed_for(address, offer) if handed.text == SPLIT else offer
+
+    def timed_for(self, address: Address, offer: Offer) -> Offer:
+        is_picked = address is self.addresses[int(offer.handed.payer[1:]) % len(self.addresses)]
+        return replace(offer, due=math.ceil(offer.due / SPLIT_BEAT_S) * SPLIT_BEAT_S + (0 if is_picked else SPLIT_OTHER_S))
 
     def judge(self, address: Address) -> None:
         """An offer whose verdict is lost comes again."""
@@ -93,7 +100,7 @@ class PayeeSystem:
         said = [documents.verdict(each.ref, REJECTION * (each.text == "reject"),
                                   f"{self.bank}-{2 * CASES + case_of(each.account)}" * (each.text == "move")) for each in due]
         http, _ = address.door.ask("POST", "/v1/messages?timeout_ms=1000", documents.report(said))
-        self.record.verdicts += [Verdict(self.bank, each.ref, began, http, each.text != "reject") for each in due]
+        self.record.verdicts += [Verdict(self.bank, address.process, each.ref, began, http, each.text != "reject") for each in due]
 
     def chase(self, address: Address) -> None:
         time.sleep(1)

@@ -10,7 +10,11 @@ from typing import Any
 
 # Case n is paid from account n, to account CASES + n, or by its payee's verdict to account 2 * CASES + n.
 CASES = 40_000
+OPENING_CENTS = 10_000_000
 PAYMENT, BANK_TRANSFER, RETURN, RECALL, OUTCOME = "pacs.008", "pacs.009", "pacs.004", "camt.056", "pacs.002"
+OFFER, UNASKED = "messages", "pacs.008"
+# Events that the checks go by.
+FIFTH, QUOTA_LOWERED, CALM = "version 5 is in force", "lower a participant's quota", "all is calm"
 
 
 def case_of(account: str) -> int:
@@ -33,6 +37,17 @@ class Order:
     policy: str = ""  # What the payee's system is to do with its offer.
     uetr: str = ""
     name: str = ""  # Its TxId or RtrId.
+    origin: str = ""  # The debtor's agent, if the bank pays for another. Rivals must share it to share a TxId.
+
+    @property
+    def waits_for_good(self) -> bool:
+        """The queue keeps a pacs.009 until its account has the funds, so its sender must cancel this one."""
+        return self.kind == BANK_TRANSFER and self.cents > OPENING_CENTS
+
+    @property
+    def debited(self) -> int:
+        """Another agent's customer pays from the bank's default account."""
+        return 1 if self.origin not in ("", self.bank) else self.case
 
 
 @dataclass(frozen=True)
@@ -44,6 +59,7 @@ class Answer:
     gateway: str
     began: float
     ended: float
+    deadline: float  # By the stamp of what was sent.
     http: int
     status: str = ""
     code: str = ""
@@ -79,6 +95,7 @@ class Handed:
 @dataclass(frozen=True)
 class Verdict:
     bank: str
+    gateway: str
     ref: str
     began: float
     http: int
@@ -95,13 +112,18 @@ class Recall:
 
 @dataclass(frozen=True)
 class Row:
-    """A transfer that applied."""
+    """A transfer or a cancel. A cancel has no accounts."""
 
     place: str
     id: str
     payer: str
     payee: str
     cents: int
+    reason: str = ""
+
+    @property
+    def height(self) -> int:
+        return int(self.place.split("/")[0])
 
 
 @dataclass(frozen=True)
@@ -109,6 +131,7 @@ class Event:
     at: float
     what: str
     processes: str
+    height: int = 0
 
 
 @dataclass
@@ -117,10 +140,15 @@ class Record:
     handed: list[Handed] = field(default_factory=list)
     verdicts: list[Verdict] = field(default_factory=list)
     recalls: list[Recall] = field(default_factory=list)
+    # The transfers that applied, and all that paid nothing.
     rows: list[Row] = field(default_factory=list)
+    unpaid: list[Row] = field(default_factory=list)
     faults: list[Event] = field(default_factory=list)
     # What had not ended, or had gone wrong, when all was healed and the drill's patience ran out.
     leftovers: list[Event] = field(default_factory=list)
+
+    def event(self, what: str) -> Event | None:
+        return next((each for each in self.faults if each.what == what), None)
 
     def save(self, folder: Path) -> None:
         for part in fields(self):
@@ -135,4 +163,5 @@ class Record:
         return Record([Answer(Order(**each.pop("order")), **each) for each in read("answers")],
                       [Handed(**each) for each in read("handed")], [Verdict(**each) for each in read("verdicts")],
                       [Recall(**each) for each in read("recalls")], [Row(**each) for each in read("rows")],
+                      [Row(**each) for each in read("unpaid")],
                       [Event(**each) for each in read("faults")], [Event(**each) for each in read("leftovers")])

@@ -82,7 +82,7 @@ class Sites:
         sized = f"{cores} -Xms{self._options.heap} -Xmx{self._options.heap}"
         has_watchers = any(name.startswith("watcher") and at == host for name, at in self.hosts.items())
         flags = {"MERIDIAN_OPTS": sized if is_bench else cores, "MERIDIAN_GATEWAY_OPTS": sized,
-                 "MERIDIAN_NODE_OPTS": "" if has_watchers else sized}
+                 "MERIDIAN_NODE_OPTS": "" if has_watchers else f"{cores} -Xms{self._options.node_heap} -Xmx{self._options.node_heap}"}
         return os.environ | {name: f"{ours} {os.environ.get(name, '')}" for name, ours in flags.items()}
 
     def _lay_out(self) -> None:
@@ -106,7 +106,10 @@ class Sites:
         port = network.Port(len(self._ports) + 1, site + 1)
         network.plug(port)
         network.link_up(port)
-        line = network.delay(port, os.sched_getaffinity(0), self.geography.round_trips_ms[site], DELAY_TICK_US, self.work)
-        self.pids[f"delay-{port.number}"] = line.pid
+        if first := next((other for other in self._ports.values() if other.site == port.site), None):
+            network.share_delay(port, first)
+        else:
+            line = network.delay(port, os.sched_getaffinity(0), self.geography.round_trips_ms[site], DELAY_TICK_US, self.work)
+            self.pids[f"delay-{port.site}"] = line.pid
         self._ports[port.address] = port
         return port.address

@@ -23,6 +23,7 @@ import {
   request,
   UNSERVED,
 } from "./http.js";
+import { type Limits, limitsSchema } from "./limits.js";
 import { Messages } from "./messages.js";
 import { plainAccount, settles, type Transfer } from "./transfer.js";
 
@@ -258,6 +259,27 @@ export class Gateway {
   /** Proves an entry of the feed, whichever bank paid. */
   receiptAt(entry: Position): Promise<ProvenReceipt> {
     return this.#receiptAt(this.#deadline(), entry);
+  }
+
+  /** The bank's limited tokens, and what each has used today. */
+  async limits(): Promise<Limits> {
+    return shaped(limitsSchema, await this.#call(this.#deadline(), "GET", "limits", {}));
+  }
+
+  /** Has all the bank's gateways reject instant offers with `AB08`, until `signOn`. It takes the scope `operate`. */
+  signOff(): Promise<void> {
+    return this.#sign("sign-off");
+  }
+
+  signOn(): Promise<void> {
+    return this.#sign("sign-on");
+  }
+
+  /** It names the state that it changes, since an attempt that a frozen gateway holds must not undo a later call. */
+  async #sign(path: string): Promise<void> {
+    const until = this.#deadline();
+    const { changes } = shaped(z.object({ changes: z.bigint() }), await this.#call(until, "GET", "sign-offs", {}));
+    await this.#call(until, "POST", path, { changes: `${changes}` });
   }
 
   /** A closed day. `date` is a camt.053's booking date, such as "2027-01-05". */

@@ -5,8 +5,9 @@ import type { Receipt } from "../proof/receipt.js";
 import { parseJson, shaped } from "../wire/json.js";
 import { check } from "../wire/unproven.js";
 import type { Addresses } from "./addresses.js";
-import { type Call, jsonOf, type Reply, request, UNSERVED } from "./http.js";
+import { type Call, GatewayError, jsonOf, type Query, type Reply, request, UNSERVED } from "./http.js";
 import { type PaymentStatus, type Return, returnOf, statusesIn, verdictOn } from "./iso.js";
+import { foundSchema, type OutcomePage, outcomePageSchema, type PaymentFilters, type PaymentRow } from "./record.js";
 
 const letter = { from: z.string(), ref: z.string(), xml: z.string() };
 const payment = { ...letter, id: z.string(), amount: z.string().optional(), account: z.string().optional() };
@@ -44,6 +45,33 @@ const messageSchema = z.discriminatedUnion("type", [
 const pageSchema = z.object({ messages: z.array(messageSchema), ack: z.bigint() });
 const deliverySchema = z.object({ status: z.enum(["delivered", "pending"]), reason: z.string().nullish() });
 
+const queueSchema = z.object({
+  depth: z.bigint(),
+  oldest_ms: z.bigint(),
+  held: z.boolean(),
+  whole: z.boolean(),
+  payments: z.array(
+    z.object({
+      id: z.string(),
+      type: z.enum(["pacs.008", "pacs.009"]),
+      to: z.string(),
+      account: z.string(),
+      amount: z.string(),
+      reason: z.string(),
+      queued: z.string(),
+      due: z.string(),
+      deadline: z.string(),
+      message_id: z.string().optional(),
+      end_to_end_id: z.string().optional(),
+      transaction_id: z.string().optional(),
+    }),
+  ),
+  next: z.string().optional(),
+});
+
+/** Some of this bank's payments that wait, each with its `reason`. `Gateway.cancel` takes the `id` of one. */
+export type QueuePage = z.output<typeof queueSchema>;
+
 /** A payment that waits for this bank's verdict. */
 export type Offer = z.output<typeof offerSchema>;
 
@@ -55,6 +83,8 @@ export type InboxMessage = z.output<typeof messageSchema>;
 /** The answer to a message. Until it `isFinal`, send the same bytes again, unless the reason is `id_expired`. */
 export interface Sent {
   isFinal: boolean;
+  /** Whether each transaction is final or `queued`. One that is queued goes without being sent again. */
+  isTaken: boolean;
   /** One for each transaction, and then an `RJCT` with `not_handled` for each message of another type beside a pacs.008. */
   statuses: PaymentStatus[];
   /** In place of those, for a camt.056 or a camt.029. */
@@ -114,12 +144,26 @@ export class Messages {
     const { text } = reply;
     if (reply.status !== 200 || text.startsWith("{")) {
       const delivery = shaped(deliverySchema, jsonOf(reply, this.#link.told));
-      return { isFinal: delivery.status === "delivered", statuses: [], delivery, text };
+      const isFinal = delivery.status === "delivered";
+      return { isFinal, isTaken: isFinal, statuses: [], delivery, text };
     }
     const statuses = statusesIn(text);
     check(statuses.length > 0, "the answer is no status report");
     for (const { height } of statuses) this.#link.told(height ?? 0n);
-    return { isFinal: statuses.every(({ status }) => status !== "PDNG"), statuses, text };
+    const open = statuses.filter(({ status }) => status === "PDNG");
+    return { isFinal: open.length === 0, isTaken: open.every(({ reason }) => reason === "queued"), statuses, text };
+  }
+
+  /** A page of the payments that wait. Give its `next` as `after` until it has none. */
+  async queue(only: { to?: string; id?: string; after?: string } = {}): Promise<QueuePage> {
+    return shaped(queueSchema, jsonOf(await this.#call("GET", "queue", undefined, only), this.#link.told));
+  }
+
+  /** Lets the payments go on that a restart ceremony holds. First cancel each that you have heard end unpaid. */
+  async releaseQueue(): Promise<void> {
+    const reply = await this.#call("POST", "queue/release");
+    jsonOf(reply, this.#link.told);
+    check(reply.status === 200, "the release is not certified yet; try again");
   }
 
   /** Answers with the payment's status so far. Its outcome comes to the inbox. */
@@ -181,6 +225,53 @@ export class Messages {
     }
   }
 
+  /**
+   * Searches the bank's record of payments, and gives all that fit, the newest first. If rows may be missing, as while one
+   * of the bank's gateways is down, it gives those that there are and then throws the `GatewayError` `incomplete`.
+   */
+  async *find(filters: PaymentFilters = {}): AsyncGenerator<PaymentRow> {
+    const given = Object.entries(filters).filter(([, value]) => value !== undefined);
+    const query = Object.fromEntries(given.map(([name, value]) => [name, `${value}`]));
+    let isComplete = true;
+    let page: string | undefined;
+    do {
+      const reply = await this.#call("GET", "payments", undefined, page === undefined ? query : { ...query, page });
+      const found = shaped(foundSchema, jsonOf(reply, this.#link.told));
+      isComplete &&= found.complete;
+      yield* found.payments;
+      page = found.next_page;
+    } while (page !== undefined);
+    if (!isComplete) throw new GatewayError("incomplete", "a gateway of the bank is down, cut off or still starting");
+  }
+
+  /**
+   * The final outcomes of payments, both sent and received, from any of the bank's gateways and through any outage, until
+   * `stop`. Store each page's `cursor` together with what you book. A page may be empty, and an outcome may come twice.
+   *
+   * @param cursor that of the last page, or `now`. With none it begins at the oldest outcome that is kept
+   */
+  async *outcomes(cursor?: string, stop?: AbortSignal): AsyncGenerator<OutcomePage> {
+    const { urls } = this.#link.addresses;
+    const denying = new Set<string>();
+    for (let next = cursor, turn = 0; !stop?.aborted; ) {
+      const url = `${urls[turn % urls.length]}`;
+      const query: Query = next === undefined ? {} : { cursor: next };
+      const call = { method: "GET", path: "outcomes", query, until: performance.now() + SILENCE_MS };
+      const reply = await request(url, this.#link.token, call, stop).catch(() => undefined);
+      if (reply && isDenial(reply)) denying.add(url);
+      else denying.delete(url);
+      if (!reply || isPassing(reply) || (denying.has(url) && denying.size < urls.length)) {
+        turn++;
+        await setTimeout(PAUSE_MS);
+        continue;
+      }
+      const page = shaped(outcomePageSchema, jsonOf(reply, this.#link.told));
+      for (const { height } of page.outcomes) this.#link.told(height ?? 0n);
+      next = page.cursor;
+      yield page;
+    }
+  }
+
   /** Undefined while the offer may yet be paid. Never end one by your own clock. */
   async outcome({ ticket }: Pick<Offer, "ticket">): Promise<OfferOutcome | undefined> {
     const reply = await this.#call("GET", `inbox/${encodeURIComponent(ticket)}`);
@@ -215,8 +306,8 @@ export class Messages {
     return proofFile({ message: xml, salt: servicerRef, receipt, ...pointed, ...signed });
   }
 
-  #call(method: string, path: string, body?: Call["body"]): Promise<Reply> {
-    const call = { method, path, query: {}, body, until: this.#link.deadline() };
+  #call(method: string, path: string, body?: Call["body"], query: Query = {}): Promise<Reply> {
+    const call = { method, path, query, body, until: this.#link.deadline() };
     return this.#link.addresses.call(
       (url, unwanted) => request(url, this.#link.token, call, unwanted),
       // A gateway that is cut off calls everything pending.

@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
-import { Gateway, parseGenesis, verify } from "../../src/index.js";
+import { Gateway, isLimit, parseGenesis, verify } from "../../src/index.js";
 import { repository } from "../vectors.js";
 import { payByMessage } from "./messages.js";
 
@@ -68,6 +68,15 @@ test("a running cluster's receipts, balances and evidence verify", { timeout: 30
     const words = ["verify", join(folder, "proof.json"), "--genesis", join(folder, "cluster", "genesis.json")];
     return execFileSync(fileURLToPath(new URL("meridian", repository)), words).toString();
   });
+
+  meridian("gateway", "limit", bank, "payments", "--max-per-day", "2.00");
+  const [within, over] = await gateway.send([transfer("2.00"), transfer("0.01")]);
+  assert.deepEqual([within?.status, over?.status, isLimit(over?.reason)], ["applied", "refused", true]);
+  assert.equal((await gateway.limits()).tokens[0]?.used, "2.00");
+  const operator = new Gateway({ url, token: read("cluster", "banks", bank, "operate.token").trim(), bank, genesis });
+  await assert.rejects(gateway.signOff(), { code: "missing_scope" });
+  await operator.signOff();
+  await operator.signOn();
 
   meridian("drill", "core-3", "equivocate");
   const evidence = join(folder, "evidence");

@@ -59,6 +59,19 @@ export async function payByMessage(payer: Gateway, payee: Gateway, verify: (proo
     assert.deepEqual([message.original_id, message.amount], [accepted, "5.00"]);
     break;
   }
+  const found = [];
+  for await (const row of payer.messages.find({ id: accepted, limit: 1 })) found.push([row.type, row.next]);
+  assert.deepEqual(found, [
+    ["pacs.004", "credit"],
+    ["pacs.008", "debit"],
+  ]);
+  const steps = new Map<string, string>();
+  for await (const page of payee.messages.outcomes()) {
+    for (const { id, next } of page.outcomes) steps.set(id, next);
+    if (steps.has(accepted) && steps.has(rejected)) break;
+  }
+  assert.deepEqual([steps.get(accepted), steps.get(rejected)], ["credit", "forget"]);
+
   const place = `<OrgnlClrSysRef>${credit.height}/${credit.index}</OrgnlClrSysRef>`;
   const tooMuch = returnOf({ originalId: accepted, returnId: "R2", amount: "50", code: "AC04" }, "EUR").replace(
     /<OrgnlUETR>.*<\/OrgnlUETR>/,

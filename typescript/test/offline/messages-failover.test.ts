@@ -42,3 +42,27 @@ test("every silent gateway is tried within a message's timeout, so that their gr
 
   assert.deepEqual([threw, signals.length, triedLate], [true, 3, 0]);
 });
+
+test("a search that is incomplete gives the rows that there are, and then says so", async (t) => {
+  const row = { direction: "sent", id: "i", ref: "r", status: "ACSC", next: "debit", time: "", has_text: false };
+  t.mock.method(globalThis, "fetch", async () => Response.json({ payments: [row], complete: false }));
+  const rows = new Gateway({ url: "http://a.invalid", token: "token", bank: "B001", genesis }).messages.find();
+
+  assert.equal((await rows.next()).value?.id, "i");
+  await assert.rejects(rows.next(), { code: "incomplete" });
+});
+
+test("each attempt to sign off names the state that it changes", async (t) => {
+  const posted: (string | null)[] = [];
+  t.mock.method(globalThis, "fetch", async (url: string, { method }: RequestInit) => {
+    if (method === "GET") return Response.json({ signed_off: false, changes: 4 });
+    posted.push(new URL(url).searchParams.get("changes"));
+    if (posted.length === 1) throw new TypeError("fetch failed");
+    return Response.json({ signed_off: true });
+  });
+  const url = ["http://a.invalid", "http://b.invalid"];
+
+  await new Gateway({ url, token: "token", bank: "B001", genesis }).signOff();
+
+  assert.deepEqual(posted, ["4", "4"]);
+});

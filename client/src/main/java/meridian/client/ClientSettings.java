@@ -66,11 +66,6 @@ public record ClientSettings(
         }
     }
 
-    /// Has no effect, since no answer rests on how many gateways a bank runs.
-    public ClientSettings withGateways(int value) {
-        return this;
-    }
-
     public ClientSettings withSpare(boolean value) {
         return with(value, maxBatchOperations, batchTick, windowBatches, maxQueuedOperations);
     }

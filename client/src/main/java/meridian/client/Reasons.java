@@ -35,6 +35,12 @@ public final class Reasons {
     /// Pending: a transfer was accepted on another branch of the ledger, and needs a new acceptance.
     public static final String OTHER_BRANCH = "other_branch";
 
+    /// Pending: a transfer's acceptance is from too long ago, and needs to be given again.
+    public static final String STALE_ACCEPTANCE = "stale_acceptance";
+
+    /// Pending: a transfer that was to be signed only if its account has the money was not signed.
+    public static final String FUNDS_SHORT = "funds_short";
+
     /// Conflict: the id belongs to an operation with other fields.
     public static final String ID_REUSED = "id_reused";
 
@@ -53,10 +59,29 @@ public final class Reasons {
     /// The gateway's disk has not synced in time, or its loop has not run for seconds.
     public static final String STALLED = "stalled";
 
+    /// Refused: the caller's token is limited to other accounts.
+    public static final String ACCOUNT_NOT_ALLOWED = "account_not_allowed";
+
+    /// Refused: it is more than the caller's token may pay at once.
+    public static final String ABOVE_MAX_AMOUNT = "above_max_amount";
+
+    /// Refused: it is more than is left of that token's sum for the day.
+    public static final String ABOVE_DAILY_SUM = "above_daily_sum";
+
     private Reasons() {}
+
+    /// Whether it is a limit of the caller's token.
+    public static boolean isLimit(String reason) {
+        return reason.equals(ACCOUNT_NOT_ALLOWED) || reason.equals(ABOVE_MAX_AMOUNT) || reason.equals(ABOVE_DAILY_SUM);
+    }
+
+    /// Whether a checked transfer may have been left unsigned, since the ledger would decline its acceptance.
+    public static boolean needsNewAcceptance(String reason) {
+        return reason.equals(STALE_ACCEPTANCE) || reason.equals(OTHER_BRANCH);
+    }
 
     /// Whether sending again to the same gateway is of no use until somebody has acted.
     public static boolean needsOperator(String reason) {
-        return reason.equals(BANK_SUSPENDED) || reason.equals(KEY_NOT_IN_FORCE);
+        return reason.equals(BANK_SUSPENDED) || reason.equals(KEY_NOT_IN_FORCE) || isLimit(reason);
     }
 }

@@ -143,13 +143,17 @@ public final class GatewayProcess implements AutoCloseable {
         var floors = resources.add(new FloorWatch(metrics, genesis.decimals(), this::gatewayIfOpen));
         floors.watch(settings.floors());
         var api = new Api(settings.http().isLoopback(), metrics, live.holders());
+        api.showFloors(settings.floors());
         api.warmsWhile(() -> isRehearsalDue && isIdle());
         var threads = resources.add(
                 IoThreads.finishingFirst("http", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8)));
         var host = resources.add(new GatewayHost());
         budget = host.budget();
         var http = resources.add(new HttpServer(threads, settings.http(), LIMITS.within(budget), api.routes()));
-        resources.add(live.watch(api, http.tls(), metrics, changed -> floors.watch(changed.floors())));
+        resources.add(live.watch(api, http.tls(), metrics, changed -> {
+            floors.watch(changed.floors());
+            api.showFloors(changed.floors());
+        }));
         var revival = resources.add(new Revival(configs.size()));
         var _ = revival.allStopped().thenAccept(failure::complete);
         leaving = () -> leave(api, http, host);
@@ -190,7 +194,8 @@ public final class GatewayProcess implements AutoCloseable {
                         directory,
                         settings.iso(),
                         requireNonNull(saltKeys.get(bank)),
-                        metrics);
+                        metrics,
+                        configs.size());
                 tenants.put(tenant.name(), tenant);
                 api.serve(tenant);
                 var _ = hosted.failure()
@@ -340,6 +345,9 @@ public final class GatewayProcess implements AutoCloseable {
         api.failHealth();
         // No time may be left for it at the end.
         var _ = host.prepareToStop();
+        var handsBack = CompletableFuture.allOf(tenants.values().stream()
+                .map(tenant -> tenant.spenders().leave())
+                .toArray(CompletableFuture[]::new));
         // A bank whose loop hangs never keeps its own timeout.
         CompletableFuture.allOf(tenants.values().stream()
                         .map(tenant -> tenant.gateway().handOver(HAND_OVER))
@@ -348,7 +356,9 @@ public final class GatewayProcess implements AutoCloseable {
                 .join();
         CompletableFuture<Void> drained = http.drain(LAST_ANSWERS.minusNanos(System.nanoTime() - startNanos));
         long leftNanos = LAST_CALLS.toNanos() - (System.nanoTime() - startNanos);
-        drained.copy().completeOnTimeout(null, leftNanos, TimeUnit.NANOSECONDS).join();
+        CompletableFuture.allOf(drained, handsBack)
+                .completeOnTimeout(null, leftNanos, TimeUnit.NANOSECONDS)
+                .join();
         if (!drained.isDone()) host.closeGateways();
         drained.join();
         host.prepareToStop().join();

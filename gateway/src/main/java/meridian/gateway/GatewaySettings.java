@@ -81,7 +81,7 @@ public record GatewaySettings(
         }
 
         /// All of the bank's tokens.
-        List<Grant> grants() {
+        public List<Grant> grants() {
             return grants(tokenFile, tokens);
         }
 
@@ -202,6 +202,8 @@ public record GatewaySettings(
                 AccountFloor.FIELD,
                 IsoSettings.INSTANT_LIMIT,
                 IsoSettings.STAMP_ZONE,
+                IsoSettings.RECORD_DAYS,
+                IsoSettings.MESSAGE_HORIZON,
                 IsoSettings.DEFAULT_ACCOUNTS);
         return new GatewaySettings(
                 Json.text(json, "name"),

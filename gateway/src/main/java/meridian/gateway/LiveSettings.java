@@ -5,16 +5,20 @@ import static java.util.Objects.requireNonNull;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import meridian.gateway.GatewaySettings.HostedBank;
 import meridian.gateway.access.Holder;
+import meridian.gateway.access.TokenFile;
+import meridian.gateway.access.TokenLimits;
 import meridian.gateway.api.Api;
 import meridian.server.http.HttpSettings;
 import meridian.server.http.ServerTls;
@@ -24,6 +28,7 @@ import meridian.server.metrics.CredentialMetrics;
 import meridian.server.metrics.Metrics;
 import meridian.server.process.Chore;
 import meridian.server.process.Reload;
+import meridian.server.process.SettingsFile;
 import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
 
@@ -35,18 +40,29 @@ final class LiveSettings {
     private static final int FILES_PER_PAUSE = 200;
 
     private final Set<String> banks;
+    private final IntSupplier decimals;
+    private final Map<Path, TokenLimits> limits = new HashMap<>();
     private final TokenFiles tokens;
     private final Reload reload = new Reload();
     private GatewaySettings settings;
     private Map<Path, Holder> holders;
+    private Map<Token, Holder> admitted;
     private volatile @Nullable Path file;
 
     /// Refuses with a [StartupException] unless every token can be used.
     LiveSettings(GatewaySettings first) {
         settings = first;
+        decimals = () -> SettingsFile.readGenesis(first.genesis()).decimals();
         banks = first.banks().stream().map(HostedBank::bank).collect(Collectors.toSet());
         holders = holdersIn(first);
-        tokens = new TokenFiles(List.copyOf(holders.keySet()));
+        tokens = new TokenFiles(List.copyOf(holders.keySet()), this::readToken);
+        admitted = holders();
+    }
+
+    private Token readToken(Path path) {
+        TokenFile read = TokenFile.read(path, requireNonNull(holders.get(path)).bank(), decimals);
+        limits.put(path, read.limits());
+        return Token.inFile(read.secret(), path);
     }
 
     private Map<Path, Holder> holdersIn(GatewaySettings listed) {
@@ -62,7 +78,10 @@ final class LiveSettings {
     }
 
     synchronized Map<Token, Holder> holders() {
-        return tokens.holders(path -> requireNonNull(holders.get(path)));
+        return tokens.holders(path -> {
+            Holder listed = requireNonNull(holders.get(path));
+            return new Holder(listed.bank(), listed.grant(), requireNonNull(limits.get(path)));
+        });
     }
 
     void follow(Path settingsFile) {
@@ -87,9 +106,11 @@ final class LiveSettings {
     private synchronized List<StartupException> look(
             Api api, @Nullable ServerTls tls, Consumer<GatewaySettings> changed, Predicate<String> isAsking) {
         Path source = file;
-        Map<Path, Holder> before = holders;
         if (source != null) reload.ifChanged(List.of(source), () -> adopt(GatewaySettings.read(source), changed));
-        if (tokens.follow(List.copyOf(holders.keySet())) || !before.equals(holders)) api.admit(holders());
+        var _ = tokens.follow(List.copyOf(holders.keySet()));
+        Map<Token, Holder> now = holders();
+        if (!now.equals(admitted)) api.admit(now);
+        admitted = now;
 
         var refusals = new ArrayList<StartupException>();
         tokens.refusals().forEach((path, refusal) -> {

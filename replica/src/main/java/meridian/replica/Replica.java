@@ -123,11 +123,12 @@ public final class Replica implements Part {
     }
 
     /// Letters between banks are the first thing that a node gives up. But the only standby carries them while it
-    /// catches up, since members that are strained would leave them no way at all.
+    /// catches up, since members that are strained would leave them no way at all. For the same reason, strained
+    /// members carry them on a ledger that has no standby.
     private PostOffice.Duty postDutyOf(String name) {
         Roster roster = follower.status().roster();
         Role role = roster.roleOf(name);
-        if (ordering.isStrained()) return PostOffice.Duty.NONE;
+        if (ordering.isStrained() && !roster.nodes(Role.STANDBY).isEmpty()) return PostOffice.Duty.NONE;
         if (!catchup.isCurrent() && !(role == Role.STANDBY && roster.nodes(role).size() == 1))
             return PostOffice.Duty.NONE;
         if (role == Role.STANDBY) return PostOffice.Duty.STANDBY;

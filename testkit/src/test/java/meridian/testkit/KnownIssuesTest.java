@@ -16,11 +16,13 @@ class KnownIssuesTest {
     private static final Pattern TEST_CLASS = Pattern.compile("\\b[A-Z]\\w+Test\\b");
 
     @Test
-    void theReadmeNamesExactlyTheClassesThatHaveAKnownBug() throws Exception {
+    void theKnownIssuesNameExactlyTheClassesThatHaveAKnownBug() throws Exception {
         String readme = Files.readString(Path.of("../README.md"));
         int start = readme.indexOf("## Known issues");
+        String worst = readme.substring(start, readme.indexOf("\n## ", start));
+        String others = Files.readString(Path.of("../docs/known-issues.md"));
         var named = TEST_CLASS
-                .matcher(readme.substring(start, readme.indexOf("\n## ", start)))
+                .matcher(worst + "\n" + others)
                 .results()
                 .map(MatchResult::group)
                 .collect(toCollection(TreeSet::new));
@@ -34,7 +36,7 @@ class KnownIssuesTest {
                 .map(Class::getSimpleName)
                 .collect(toCollection(TreeSet::new));
 
-        assertEquals(marked, named, "the classes in the README's known issues");
+        assertEquals(marked, named, "the classes in the README's known issues and in docs/known-issues.md");
     }
 
     private static boolean hasAKnownBug(Class<?> type) {

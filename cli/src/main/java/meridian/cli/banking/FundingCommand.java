@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import meridian.cli.CommandGroup;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
@@ -16,6 +17,7 @@ import meridian.cli.csv.Spellings;
 import meridian.protocol.operation.Amount;
 import meridian.protocol.operation.Consent;
 import meridian.protocol.operation.Kind;
+import meridian.protocol.operation.Outcome;
 import meridian.protocol.operation.Reference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -137,7 +139,13 @@ public final class FundingCommand extends CommandGroup {
 
     private static void settle(Kind kind, Sending sending, Terms terms) throws IOException, InterruptedException {
         String bank = Spellings.bankOf(sending.account(terms.account));
-        sending.send(bank, bank, operation(kind, sending, terms));
+        sending.send(Stream.of(new Request(bank, bank, operation(kind, sending, terms))), answer -> {
+            if (answer.reason().equals(Outcome.NOT_APPROVED.reason())) {
+                Terminal.note("Too few governors have run 'funding approve-" + (kind == Kind.ISSUE ? "issue" : "redeem")
+                        + "' with exactly this account, amount and reference. Once more have, try again with a new id");
+            }
+            return answer.isApplied();
+        });
     }
 
     private static ObjectNode operation(Kind kind, Sending sending, Terms terms) throws IOException {

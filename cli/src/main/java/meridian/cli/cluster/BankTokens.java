@@ -8,6 +8,7 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.access.Grant;
 import meridian.gateway.access.Scope;
+import meridian.gateway.access.TokenFile;
 import meridian.protocol.json.Json;
 import meridian.protocol.wire.MalformedException;
 import meridian.server.http.Token;
@@ -29,7 +30,7 @@ public final class BankTokens {
             throw new CommandFailure("this takes " + gateway.bank() + "'s " + scope.label() + " token, and there is no "
                     + file + "; run the command where the bank's gateway is");
         }
-        return gateway.withToken(SecretFiles.read(file));
+        return gateway.withToken(TokenFile.secretIn(file));
     }
 
     /// Makes those of the standard tokens that a bank's folder lacks.

@@ -49,7 +49,9 @@ final class JavaCommand {
         // A sandbox's heaps together may exceed its machine, since they grow only with the state.
         if ((isSupervised || neighbours == 1) && !own.limitsTheHeap())
             flags.requireMemory(process.name()).ifPresent(Terminal::note);
-        var ours = new ArrayList<>(flags.list());
+        // A supervisor may take the log itself, and every start would then look like the first.
+        boolean isFirstStart = !isSupervised && !Files.exists(cluster.logOf(process));
+        var ours = new ArrayList<>(isFirstStart ? flags.listForFirstStart() : flags.list());
         StartupCache.ofThisBuild().ifPresent(cache -> ours.addAll(cache.flags(flags.hashesOnVectors())));
 
         List<String> words = niced(Priority.niceness(cluster, process));

@@ -1,6 +1,7 @@
 package meridian.cli.cluster;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -40,15 +41,19 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
     private static final String ZGC = "-XX:+UseZGC";
     private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
 
-    /// The optimising compiler inlines less, which halves its work.
+    /// The optimising compiler inlines less, which leaves it a third of its work. See `journal/cold-messages.md`.
     private static final List<String> CHEAP_OPTIMISING =
-            List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=6");
+            List.of("-XX:FreqInlineSize=60", "-XX:InlineSmallCode=500", "-XX:MaxInlineLevel=6");
 
     /// So does the quick one, so that both get through a process's hot code sooner on a small share of a core. Their
     /// thresholds stay as usual: higher ones leave code that runs once a block slow for many minutes.
     private static final List<String> CHEAP_COMPILING = Stream.concat(
                     Stream.of("-XX:C1MaxInlineSize=10", "-XX:C1InlineStackLimit=2"), CHEAP_OPTIMISING.stream())
             .toList();
+
+    /// A gateway's cost grows with its calls, so it is compiled while those are still few. Once it is overloaded, its
+    /// compilers wait for a core behind all its other threads, and that keeps it overloaded.
+    private static final String EARLY_COMPILING = "-XX:CompileThresholdScaling=0.25";
 
     /// A restart hashes and unpacks hundreds of megabytes, ten times slower until these methods are optimised. So they
     /// are exempt from [LateOptimising], and a thread that needs the innermost leaves its CPU to the compiler.
@@ -107,6 +112,14 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
         long usual = usualMebibytes();
         flags.addAll(isRoomy() ? roomy(usual) : isSmall() ? small(usual) : shared(usual));
         if (hashesOnVectors()) flags.add(VECTOR_MODULE);
+        return flags;
+    }
+
+    /// No bank waits for a first start, so a fixed heap is touched before it serves. Memory that a virtual machine has
+    /// never used takes seconds for each gigabyte, which would otherwise come out of its first minute of load.
+    List<String> listForFirstStart() {
+        var flags = new ArrayList<>(list());
+        if (isRoomy()) Collections.replaceAll(flags, TOUCH_WHILE_SERVING, TOUCH_FIRST);
         return flags;
     }
 
@@ -239,13 +252,15 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
                 List.of(System.getProperty("meridian.collector", ZGC).split(" ")));
         flags.addAll(
                 List.of(flags.contains(ZGC) ? TOUCH_FIRST : TOUCH_WHILE_SERVING, "-Xms" + heap + "m", maxHeap(heap)));
-        if (kind != ProcessKind.WATCHER) flags.add("-Dmeridian.initializeClasses=true");
+        if (kind != ProcessKind.WATCHER) {
+            flags.addAll(CHEAP_OPTIMISING);
+            flags.add("-Dmeridian.initializeClasses=true");
+        }
         if (kind == ProcessKind.CORE || kind == ProcessKind.STANDBY) {
             flags.addAll(COMPILE_RARE_BRANCHES);
             flags.add("-Dmeridian.practise=true");
         }
-        // With HTTP, TLS and JSON it has twice the hot code of a program that uses the SDK.
-        if (kind == ProcessKind.GATEWAY) flags.addAll(CHEAP_OPTIMISING);
+        if (kind == ProcessKind.GATEWAY) flags.add(EARLY_COMPILING);
         if (IS_LINUX && kind == ProcessKind.GATEWAY) flags.add(TRIM_REGULARLY);
         return flags;
     }

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.gateway.access.TokenFile;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
 import meridian.server.http.HttpSettings;
 import meridian.server.process.SettingsFile;
-import meridian.transport.process.SecretFiles;
 import meridian.transport.process.StartupException;
 import tools.jackson.databind.JsonNode;
 
@@ -35,7 +35,7 @@ final class OwnSettings {
         boolean isNode = cluster.nodes().stream().anyMatch(node -> node.name().equals(entry.name()));
         Path folder = isNode ? dir.resolve(entry.name()) : dir.resolve(Cluster.BANKS, entry.bank());
         try {
-            String token = SecretFiles.read(folder.resolve("token"));
+            String token = TokenFile.secretIn(folder.resolve("token"));
             return token.matches("\\p{Print}+") ? entry.withToken(token) : entry;
         } catch (StartupException _) {
             return entry;

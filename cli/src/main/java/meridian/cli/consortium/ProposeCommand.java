@@ -108,14 +108,13 @@ public final class ProposeCommand extends CommandGroup {
             @Option(
                             names = "--credits",
                             paramLabel = "N",
-                            hidden = true,
                             description = "That it may pay by message in ten seconds. It needs version 5 of the rules.")
                     @Nullable
                     Long credits,
             @Parameters(paramLabel = "BANK") String name)
             throws IOException, InterruptedException {
         if (accounts == null && holds == null && bytes == null && credits == null)
-            throw new CommandFailure("give --accounts, --holds or --bytes-per-day");
+            throw new CommandFailure("give --accounts, --holds, --bytes-per-day or --credits");
         Roster roster = KnownRoster.requireSeen(draft.dir.open());
         Bank bank = roster.requireBank(name);
         Quotas present = roster.quotasOf(bank.index());

@@ -7,9 +7,7 @@ import meridian.cli.cluster.Cluster;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.genesis.BankDescription;
-import meridian.protocol.genesis.FifthRules;
 import meridian.protocol.genesis.NewForms;
-import meridian.protocol.roster.Quotas;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
 import meridian.server.metrics.Build;
@@ -28,13 +26,7 @@ final class Review {
                     + "; update the older of the two JDKs");
         }
         if (change instanceof Change.SetParameter(var parameter, var value)) parameter.checkProposed(value);
-        if (change instanceof Change.SetQuotas set
-                && set.quotas().credits() != Quotas.USUAL_CREDITS
-                && !FifthRules.holdUnder(Build.THIS.rulesKnown()))
-            throw new CommandFailure("a quota of credits needs version 5 of the rules, which is not released yet");
         if (change instanceof Change.SwitchRules rules && rules.version() > Build.THIS.rulesKnown()) {
-            if (rules.version() == FifthRules.VERSION)
-                throw new CommandFailure("version " + rules.version() + " of the rules is not released yet");
             Terminal.note("This build does not know version " + rules.version() + " of the rules. Its nodes stop at the"
                     + " switch, and no restart ceremony can pass that");
         }

@@ -50,7 +50,8 @@ public final class RosterCommand extends CommandGroup {
                 "class",
                 "new_accounts",
                 "open_holds",
-                "bytes_per_day");
+                "bytes_per_day",
+                "recent_credits");
         for (Bank bank : roster.banks()) {
             csv.row(
                     bank.name(),
@@ -64,7 +65,8 @@ public final class RosterCommand extends CommandGroup {
                     bank.governs() ? "governor" : "participant",
                     roster.quotasOf(bank.index()).accounts(),
                     roster.quotasOf(bank.index()).holds(),
-                    roster.bytesPerDayOf(bank.index()));
+                    roster.bytesPerDayOf(bank.index()),
+                    roster.creditsOf(bank.index()));
         }
     }
 

@@ -120,10 +120,6 @@ record BankGateways(Cluster cluster, String bank) {
         OwnPorts.requireFree(cluster, name, port);
         if (all().size() >= ClientSettings.MAX_GATEWAYS)
             throw new CommandFailure("the nodes admit " + ClientSettings.MAX_GATEWAYS + " gateways of a bank");
-        part.remove("gateways");
-        for (Entry gateway : all()) {
-            if (isLocal(gateway)) dropCount(gateway);
-        }
         var spare = new Entry(name, bank, writer.host(), name + "/data", name + "/pid", url, writer.token());
         SecretFiles.createFolder(cluster.folderOf(spare));
         Path writersData = GatewaySettings.read(cluster.settingsOf(writer)).data();
@@ -135,12 +131,6 @@ record BankGateways(Cluster cluster, String bank) {
                         .toList());
 
         return spare;
-    }
-
-    /// The number has no effect now, but release 3.0.0 would believe it if the process went back to that.
-    private void dropCount(Entry gateway) throws IOException {
-        ObjectNode settings = settingsOf(gateway);
-        if (partIn(settings).remove("gateways") != null) save(gateway, settings);
     }
 
     private static void rebasePaths(ObjectNode settings, Path writersFolder) {
@@ -166,11 +156,11 @@ record BankGateways(Cluster cluster, String bank) {
         save(writers, spares);
     }
 
-    private List<Entry> all() {
+    List<Entry> all() {
         return cluster.gatewaysOf(writer().bank());
     }
 
-    private boolean isLocal(Entry gateway) {
+    boolean isLocal(Entry gateway) {
         return gateway.host().equals(cluster.file().thisHost());
     }
 

@@ -6,6 +6,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
 import meridian.cli.Subcommand;
@@ -20,6 +21,7 @@ import meridian.client.store.Backups;
 import meridian.client.store.IndexSummary;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.access.Scope;
+import meridian.gateway.access.TokenFile;
 import meridian.gateway.iso.SaltFile;
 import meridian.gateway.store.BackupByHand;
 import meridian.protocol.json.Json;
@@ -31,7 +33,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @AutoService(Subcommand.class)
-@Command(name = "gateway", description = "Add a spare gateway, let it take over, or back a gateway up.")
+@Command(
+        name = "gateway",
+        description = "Add a spare gateway, let it take over, back it up, limit a token or sign off.")
 public final class GatewayCommand extends CommandGroup {
     private static final Duration PATIENCE = Duration.ofMinutes(10);
 
@@ -80,6 +84,50 @@ public final class GatewayCommand extends CommandGroup {
             post(http, operated, "/v1/takeover?timeout_ms=" + PATIENCE.toMillis());
         }
         Terminal.out().println(next + " writes for " + target.bank + " at " + next.url());
+    }
+
+    @Command(name = "sign-off", description = "Have all the bank's gateways reject instant offers, for maintenance.")
+    void signOff(@Mixin Target target) throws IOException, InterruptedException {
+        new Controls(target.open()).sign(true);
+    }
+
+    @Command(name = "sign-on", description = "Take offers again.")
+    void signOn(@Mixin Target target) throws IOException, InterruptedException {
+        new Controls(target.open()).sign(false);
+    }
+
+    @Command(
+            name = "limit",
+            description = "Change a token's limits. Those that are not given stay, and 'none' lifts one.")
+    void limit(
+            @Mixin Target target,
+            @Parameters(index = "1", paramLabel = "TOKEN", description = "Its name, such as payments.") String token,
+            @Option(names = "--accounts", paramLabel = "LIST", defaultValue = "", description = "Such as B01-1,B01-2.")
+                    String accounts,
+            @Option(names = "--max-amount", paramLabel = "AMOUNT", defaultValue = "", description = "Of one payment.")
+                    String maxAmount,
+            @Option(
+                            names = "--max-per-day",
+                            paramLabel = "AMOUNT",
+                            defaultValue = "",
+                            description = "Over all the bank's gateways.")
+                    String maxPerDay)
+            throws IOException, InterruptedException {
+        new Controls(target.open())
+                .limit(
+                        token,
+                        Map.of(
+                                TokenFile.ACCOUNTS,
+                                accounts,
+                                TokenFile.MAX_AMOUNT,
+                                maxAmount,
+                                TokenFile.MAX_PER_DAY,
+                                maxPerDay));
+    }
+
+    @Command(name = "limits", description = "Show the bank's limited tokens, and what each has used today.")
+    void limits(@Mixin Target target) throws IOException, InterruptedException {
+        new Controls(target.open()).showLimits();
     }
 
     @Command(

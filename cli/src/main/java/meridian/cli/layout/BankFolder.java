@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.NodeDescription;
 import meridian.protocol.genesis.SignedDescription;
 import meridian.protocol.json.Json;
+import meridian.protocol.operation.AccountId;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Bank;
@@ -37,7 +39,6 @@ import meridian.protocol.roster.Role;
 import meridian.protocol.roster.Roster;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.server.http.HttpSettings;
-import meridian.server.metrics.Build;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
@@ -139,13 +140,7 @@ public final class BankFolder {
             throws IOException {
         Spellings spellings = opening.spellings();
         Genesis genesis = Genesis.found(
-                Build.THIS.rulesKnown(),
-                spellings.currency(),
-                spellings.decimals(),
-                opening.state(),
-                parameters,
-                founders,
-                Ed25519.SCHEME);
+                spellings.currency(), spellings.decimals(), opening.state(), parameters, founders, Ed25519.SCHEME);
         install(dir, genesis, opening.balances());
         return genesis;
     }
@@ -161,14 +156,22 @@ public final class BankFolder {
         return genesis;
     }
 
-    void accept(List<Endorsement> endorsements, int gatewayPort) throws IOException {
+    void accept(List<Endorsement> endorsements, int gatewayPort, @Nullable String settlementAccount)
+            throws IOException {
         Genesis genesis = PublicFiles.read(dir.resolve(ProcessFiles.GENESIS), Genesis::fromJson);
         Endorsement.requireUnanimous(genesis, endorsements, Ed25519.SCHEME);
-        writeProcesses(genesis, gatewayPort);
+        writeProcesses(genesis, gatewayPort, defaultAccounts(settlementAccount));
     }
 
     /// Makes the folder part of a running ledger that has admitted this bank.
-    void join(Genesis genesis, @Nullable Path balancesFile, RosterFile roster, int gatewayPort) throws IOException {
+    void join(
+            Genesis genesis,
+            @Nullable Path balancesFile,
+            RosterFile roster,
+            int gatewayPort,
+            @Nullable String settlementAccount)
+            throws IOException {
+        Map<String, Long> defaults = defaultAccounts(settlementAccount);
         OpeningBalances balances = balancesForNodes(genesis, balancesFile);
         Bank admitted = roster.roster().bankNamed(bank.name());
         if (admitted == null || !isAsDescribed(admitted, roster.roster())) {
@@ -177,7 +180,22 @@ public final class BankFolder {
         }
         install(dir, genesis, balances);
         DurableFiles.replace(dir.resolve(RosterFile.NAME), roster.toJson());
-        writeProcesses(genesis, gatewayPort);
+        writeProcesses(genesis, gatewayPort, defaults);
+        Terminal.note(
+                settlementAccount == null
+                        ? "Each customer then needs an account and a row in directory.csv; see docs/joining.md"
+                        : "Then open its account with 'meridian account open --dir " + dir + " " + settlementAccount
+                                + "'");
+    }
+
+    private Map<String, Long> defaultAccounts(@Nullable String settlementAccount) {
+        if (settlementAccount == null) return Map.of();
+        try {
+            AccountId own = AccountId.parse(settlementAccount, name -> name.equals(bank.name()) ? 0 : -1);
+            return Map.of(bank.name(), own.number());
+        } catch (IllegalArgumentException e) {
+            throw new CommandFailure("--settlement-account takes one of your own, such as " + bank.name() + "-1", e);
+        }
     }
 
     /// Null for a bank with no node, which is not to know the others' accounts.
@@ -210,7 +228,8 @@ public final class BankFolder {
         DurableFiles.replace(dir.resolve(ProcessFiles.GENESIS), genesis.toJson());
     }
 
-    private void writeProcesses(Genesis genesis, int gatewayPort) throws IOException {
+    private void writeProcesses(Genesis genesis, int gatewayPort, Map<String, Long> defaultAccounts)
+            throws IOException {
         ProcessFiles.Http gatewayHttp = loopback(gatewayPort, null);
         var nodes = new ArrayList<Entry>();
         for (NodeDescription node : bank.nodes()) {
@@ -221,7 +240,8 @@ public final class BankFolder {
                     loopback(node.address().port() + 1, null)));
         }
         files.createTokens(bank.name());
-        var gateways = files.writeGateway("gateway-" + bank.name(), List.of(bank.name()), gatewayHttp, Duration.ZERO);
+        var gateways = new ProcessFiles(dir, defaultAccounts)
+                .writeGateway("gateway-" + bank.name(), List.of(bank.name()), gatewayHttp, Duration.ZERO);
         var file = new ClusterFile(
                 ClusterFile.VERSION,
                 ProcessFiles.GENESIS,

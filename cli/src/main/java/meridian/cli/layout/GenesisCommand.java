@@ -29,6 +29,8 @@ import picocli.CommandLine.Parameters;
 @Command(name = "genesis", description = "Found or join a ledger as one bank, with keys that never leave its folder.")
 public final class GenesisCommand extends CommandGroup {
     private static final String GATEWAY_PORT = "For the gateway's HTTP API, on loopback (default: ${DEFAULT-VALUE}).";
+    private static final String SETTLEMENT_ACCOUNT =
+            "Such as Oak-1. It pays and is paid for every customer whom the directory does not list.";
 
     @Command(description = "Step 1: make the bank's keys, and the signed description to give to the other banks.")
     void describe(
@@ -100,9 +102,12 @@ public final class GenesisCommand extends CommandGroup {
             @Mixin ClusterOption dir,
             @Option(names = "--gateway-port", defaultValue = "9200", paramLabel = "PORT", description = GATEWAY_PORT)
                     int gatewayPort,
+            @Option(names = "--settlement-account", paramLabel = "ACCOUNT", description = SETTLEMENT_ACCOUNT) @Nullable
+                    String account,
             @Parameters(paramLabel = "ENDORSEMENT", arity = "1..*") List<Path> endorsements)
             throws IOException {
-        BankFolder.described(dir.dir()).accept(PublicFiles.readAll(endorsements, Endorsement::fromJson), gatewayPort);
+        BankFolder.described(dir.dir())
+                .accept(PublicFiles.readAll(endorsements, Endorsement::fromJson), gatewayPort, account);
     }
 
     @Command(description = "In place of steps 2 and 3, for a bank that a running ledger has admitted.")
@@ -122,7 +127,9 @@ public final class GenesisCommand extends CommandGroup {
                             description = "From a member's 'meridian roster export'.")
                     Path roster,
             @Option(names = "--gateway-port", defaultValue = "9200", paramLabel = "PORT", description = GATEWAY_PORT)
-                    int gatewayPort)
+                    int gatewayPort,
+            @Option(names = "--settlement-account", paramLabel = "ACCOUNT", description = SETTLEMENT_ACCOUNT) @Nullable
+                    String account)
             throws IOException {
         Genesis genesis = PublicFiles.read(genesisFile, Genesis::fromJson);
         BankFolder.described(dir.dir())
@@ -130,6 +137,7 @@ public final class GenesisCommand extends CommandGroup {
                         genesis,
                         balances,
                         PublicFiles.read(roster, json -> RosterFile.fromJson(json, genesis)),
-                        gatewayPort);
+                        gatewayPort,
+                        account);
     }
 }

@@ -7,12 +7,14 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import meridian.cli.cluster.BankTokens;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.GatewaySettings.HostedBank;
 import meridian.gateway.access.Grant;
+import meridian.gateway.access.TokenFile;
 import meridian.gateway.iso.IsoSettings;
 import meridian.node.NodeSettings;
 import meridian.node.platform.FileDisk;
@@ -59,16 +61,16 @@ final class ProcessFiles {
     record Http(HttpSettings settings, String host, String url) {}
 
     private final Path dir;
-    private final boolean hasMadeUpAccounts;
+    private final Map<String, Long> defaultAccounts;
     private final SecureRandom random = new SecureRandom();
 
     ProcessFiles(Path dir) {
-        this(dir, false);
+        this(dir, Map.of());
     }
 
-    /// @param hasMadeUpAccounts if so, each bank's first stands for any customer that a message has
-    ProcessFiles(Path dir, boolean hasMadeUpAccounts) {
-        this.hasMadeUpAccounts = hasMadeUpAccounts;
+    /// @param defaultAccounts by a bank's name, the number of its account for any customer that a message has
+    ProcessFiles(Path dir, Map<String, Long> defaultAccounts) {
+        this.defaultAccounts = defaultAccounts;
         this.dir = dir;
     }
 
@@ -153,14 +155,15 @@ final class ProcessFiles {
                     spare));
         }
         var settings = new GatewaySettings(name, UP.resolve(GENESIS), Path.of(DATA), http.settings(), hosted, batchTick)
-                .withIso(IsoSettings.DEFAULT.withFirstAccountsOf(hasMadeUpAccounts ? banks : List.of()));
+                .withIso(
+                        IsoSettings.DEFAULT.withDefaultAccounts(defaultAccounts).forBanks(banks));
         SecretFiles.createFolder(dir.resolve(name));
         DurableFiles.replace(dir.resolve(name, Cluster.SETTINGS), settings.toJson());
     }
 
     /// An attempt that was interrupted may have made it.
     private static String token(Path file) {
-        return Files.exists(file) ? SecretFiles.read(file) : Token.create(file);
+        return Files.exists(file) ? TokenFile.secretIn(file) : Token.create(file);
     }
 
     /// A host's name may stand for an address that is not its own, as behind NAT, so it listens on all that are.

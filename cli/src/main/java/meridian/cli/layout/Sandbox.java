@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
@@ -41,7 +42,11 @@ final class Sandbox {
     private Sandbox(Path dir, Placement placement, boolean hasMadeUpAccounts) {
         this.dir = dir;
         this.placement = placement;
-        this.files = new ProcessFiles(dir, hasMadeUpAccounts);
+        var firstAccounts = new HashMap<String, Long>();
+        if (hasMadeUpAccounts) {
+            for (Spot gateway : placement.gateways()) gateway.banks().forEach(bank -> firstAccounts.put(bank, 1L));
+        }
+        this.files = new ProcessFiles(dir, firstAccounts);
     }
 
     /// `cluster.json` comes last, so a folder that has one is complete. Closes the opening.

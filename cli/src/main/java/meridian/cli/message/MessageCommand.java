@@ -287,7 +287,7 @@ public final class MessageCommand extends CommandGroup {
         }
     }
 
-    private static Sent print(Sent sent) {
+    static Sent print(Sent sent) {
         var table = new CsvOutput(Terminal.out(), "id", "status", "code", "reason", "height", "index");
         for (Sent.Status each : sent.statuses()) {
             String[] position = (each.position().isEmpty() ? "/" : each.position()).split("/", -1);
@@ -314,11 +314,15 @@ public final class MessageCommand extends CommandGroup {
             if (each.isExpired())
                 throw new CommandFailure(
                         each.id() + " is before the horizon of ids, and may have been paid; look in the statements");
+            if (each.isOverLimit()) throw new CommandFailure("not sent (" + each.reason() + "): see 'gateway limits'");
+            if (each.isQueued())
+                throw new CommandFailure(
+                        "pending (queued): it goes by itself, and 'queue list' shows what it waits for");
             if (!each.isFinal()) throw new CommandFailure("pending (" + each.reason() + "): send the same again");
         }
     }
 
-    private static void requireDone(Sent sent) {
+    static void requireDone(Sent sent) {
         requireFinal(sent);
         for (Sent.Status each : sent.statuses()) {
             if (each.isRejected())
@@ -326,7 +330,7 @@ public final class MessageCommand extends CommandGroup {
         }
     }
 
-    private static byte[] read(Path file) throws IOException {
+    static byte[] read(Path file) throws IOException {
         if (Files.isDirectory(file)) throw new CommandFailure(file + " is a folder, not a file");
         try (InputStream in = Files.newInputStream(file)) {
             byte[] bytes = in.readNBytes(MAX_FILE_BYTES + 1);

@@ -17,6 +17,7 @@ import meridian.cli.cluster.ClusterOption;
 import meridian.cli.consortium.BankNames;
 import meridian.cli.csv.Spellings;
 import meridian.client.Answer;
+import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.protocol.operation.Amount;
 import meridian.protocol.operation.Reference;
@@ -141,6 +142,7 @@ public final class PayCommand implements Subcommand {
             return "this attempt sent nothing, but an earlier one may have paid; try again with --id " + order.id();
         if (answer.status() == Status.EXPIRED)
             return "this attempt sent nothing, but the id may have paid before; look for it in the bank's feed";
+        if (Reasons.isLimit(answer.reason())) return "this attempt sent nothing; see 'gateway limits'";
         if (answer.status().isOpen()) return "this attempt sent nothing; try again with --id " + order.id();
         return answer.status() == Status.CONFLICT ? "this id was used for another transfer" : "no money moved";
     }

@@ -136,6 +136,10 @@ final class Submission {
         return latest.besideOpenAttempt();
     }
 
+    private static boolean isWorthAResend(Answer answer) {
+        return answer.status().isOpen() && !Reasons.isLimit(answer.reason());
+    }
+
     /// Goes by the reason, since a refusal behind an open attempt is kept as pending.
     static Duration pauseAfter(int failures, Answer answer) {
         boolean wasTurnedAway =
@@ -227,7 +231,7 @@ final class Submission {
                 end = endOfChunk(open, first + 1);
                 // Part of a group, sent again, would be linked to the wrong transfers.
                 boolean isOpen = false;
-                for (int i = first; i < end; i++) isOpen |= got.get(i).status().isOpen();
+                for (int i = first; i < end; i++) isOpen |= isWorthAResend(got.get(i));
                 for (int i = first; i < end; i++) {
                     answers.setRelease(open[i], soFar(answers.get(open[i]), got.get(i)));
                     if (isOpen) stillOpen.add(open[i]);

@@ -75,6 +75,23 @@ class JvmFlagsTest {
         }
     }
 
+    @Test
+    void onlyAFirstStartOnAHostOfItsOwnWaitsForItsHeap() {
+        String before = System.setProperty("meridian.collector", "-XX:+UseShenandoahGC");
+        try {
+            JvmFlags own = flags(ProcessKind.GATEWAY, 8, 32_768, 1);
+            assertTrue(own.listForFirstStart().contains("-XX:+AlwaysPreTouch"));
+            assertFalse(own.listForFirstStart().contains("-Dmeridian.touchHeap=true"));
+            assertFalse(own.list().contains("-XX:+AlwaysPreTouch"));
+
+            JvmFlags shared = flags(ProcessKind.GATEWAY, 6, 32_768, 11);
+            assertEquals(shared.list(), shared.listForFirstStart());
+        } finally {
+            if (before == null) System.clearProperty("meridian.collector");
+            else System.setProperty("meridian.collector", before);
+        }
+    }
+
     /// The JVM ignores a command for a method that has been renamed.
     @Test
     @EnabledOnOs(OS.LINUX)

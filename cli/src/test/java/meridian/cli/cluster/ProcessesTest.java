@@ -14,13 +14,14 @@ class ProcessesTest {
     @EnabledOnOs(OS.LINUX)
     void aProcessThatIsReplacingItsProgramIsNotTakenForStopped() throws Exception {
         var command = new ArrayList<>(Collections.nCopies(300, "env"));
-        command.addAll(List.of("sleep", "86399"));
+        command.addAll(List.of("sleep", "86399", "1"));
         Process process = new ProcessBuilder(command).start();
         try {
             String line;
             do {
                 line = Processes.commandLineOf(process.toHandle());
-                assertTrue(line.endsWith("sleep 86399"), "its command line was '" + line + "'");
+                // The JDK reads the program apart from its arguments, and may name the one before.
+                assertTrue(line.endsWith(" 86399 1"), "its command line was '" + line + "'");
             } while (line.contains("env "));
         } finally {
             process.destroyForcibly();

@@ -349,6 +349,8 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         GatewayState state = tenure.state();
         if (state == status.state()) return;
         if (state == GatewayState.SUPERSEDED) spare.deposed();
+        // A new writer counts its bank's credits by a proof from after its opening.
+        if (state == GatewayState.WRITING && agents.view().fifth() != null) loop.post(rosters::poll);
         status = measure();
         LOG.log(Level.INFO, "the gateway of " + environment.bankName() + " is " + state.label());
         listener.stateChanged(state);
@@ -431,7 +433,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         spare.tick();
         switchover.review();
         guests.tick();
-        if (fitness.owesALook()) rosters.poll();
+        if (fitness.owesALook() || tenure.lacksWindow()) rosters.poll();
         rosters.answerBarredCallers();
         status = measure();
     }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -288,12 +289,41 @@ public final class Gateway implements Receiver {
     /// The same, for operations that must not be signed if the bank has used a [Rival] of theirs.
     public CompletableFuture<Answers> submit(
             byte[] packed, List<Rival> rivals, @Nullable Turn turn, Await await, Duration timeout) {
+        return submit(submissionOf(packed, turn, await, timeout).unless(rivals));
+    }
+
+    /// The same, but it signs a debit only within what [#spendable] has lately shown of its account. So none is
+    /// declined for lack of funds, and any other is `pending` with `funds_short`. Only the writer signs these.
+    public CompletableFuture<Answers> submitIfCovered(
+            byte[] packed, List<Rival> rivals, Await await, Duration timeout) {
+        return submit(submissionOf(packed, null, await, timeout).unless(rivals).ifCovered());
+    }
+
+    /// What these accounts of the bank can spend. The writer takes off all that it has yet to see applied.
+    public CompletableFuture<Map<AccountId, Long>> spendable(List<AccountId> accounts, Duration timeout) {
+        return withNoCaller()
+                .call(
+                        timeout,
+                        deadline -> engine.reads.whileLive(() -> {
+                            return engine.tenure
+                                    .outbox()
+                                    .spendable(
+                                            accounts,
+                                            engine.tenure.state() == GatewayState.WRITING,
+                                            engine.tenure.chain().marker().height(),
+                                            (account, height) -> engine.balances.of(account, height, deadline));
+                        }));
+    }
+
+    private Submission submissionOf(byte[] packed, @Nullable Turn turn, Await await, Duration timeout) {
         requireNonNull(await, "await");
         byte[] operations = OperationsBuilder.bytesOf(packed, bank());
-        var submission = Submission.of(operations, turn, await, loop.nanoTime(), deadlineNanos(timeout))
-                .unless(rivals);
+        return Submission.of(operations, turn, await, loop.nanoTime(), deadlineNanos(timeout));
+    }
+
+    private CompletableFuture<Answers> submit(Submission submission) {
         if (basis != null) submission.endWhen(this::isOutdated);
-        environment.store().foresee(operations);
+        environment.store().foresee(submission.operations());
         CompletableFuture<Answers> told = submission.future().thenCompose(_ -> tell(submission));
         inbox.offer(new Write(engine.tenure.writes(), submission));
         return told;
@@ -337,6 +367,15 @@ public final class Gateway implements Receiver {
                         timeout,
                         deadline ->
                                 engine.reads.onceOpen(deadline, () -> completedFuture(engine.reads.knownAmong(ids))));
+    }
+
+    /// The same for those whose outcome is certified, and which can therefore pay nothing more.
+    public CompletableFuture<BitSet> settledAmong(List<UUID> ids, Duration timeout) {
+        return withNoCaller()
+                .call(
+                        timeout,
+                        deadline ->
+                                engine.reads.onceOpen(deadline, () -> completedFuture(engine.reads.settledAmong(ids))));
     }
 
     /// The positions of those ids that the bank has used, for the price of one lookup. It covers open ids too, so a
@@ -507,11 +546,6 @@ public final class Gateway implements Receiver {
                             .whenComplete((_, _) -> over.complete(status()));
                 }));
         return over;
-    }
-
-    /// Has no effect, since no answer rests on how many gateways a bank runs.
-    public CompletableFuture<GatewayStatus> expectGateways(int count, Duration timeout) {
-        return completedFuture(status());
     }
 
     /// Signs with another of the bank's payment keys from now on, and completes once no batch signed by the old one

@@ -4,12 +4,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import meridian.client.Answer;
 import meridian.client.ProvenPage;
 import meridian.client.core.port.Environment;
 import meridian.client.core.read.FeedPosition;
 import meridian.client.core.read.Read;
+import meridian.protocol.agent.AgentView;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
@@ -56,6 +61,25 @@ public final class PostAccess {
     /// How many restart ceremonies the gateway knows of by now.
     public int restarts() {
         return engine.lineage.restarts();
+    }
+
+    /// Whether the bank's writer would sign a transfer with this check, as far as this gateway can tell.
+    public boolean isCurrent(long seen, long branch, long leftMs) {
+        AgentView view = engine.agents.view();
+        return view.fifth() != null
+                && branch == view.branch()
+                && engine.tenure.window().isFresh(seen, leftMs);
+    }
+
+    /// The height that this gateway had proved 2 s ago.
+    public long leastSeen() {
+        return engine.tenure.window().leastSeen();
+    }
+
+    /// The outcomes of those ids that the bank has used at this height or below. It asks nobody, and is empty until
+    /// this gateway's index has come so far.
+    public CompletableFuture<Optional<Map<UUID, Answer>>> usedThrough(List<UUID> ids, long height, Duration timeout) {
+        return call(timeout, _ -> completedFuture(engine.tenure.ids().usedThrough(ids, height)));
     }
 
     /// Like [Gateway#feed], but it needs no quorum. Callers may be told of its entries, so those raise their floor.

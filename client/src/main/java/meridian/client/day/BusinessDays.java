@@ -102,6 +102,24 @@ public record BusinessDays(
         return (kept != null ? kept : read(closed, _ -> onEntry.run())).positions(closed.now.height());
     }
 
+    /// The same for the open day up to now.
+    public NetPositions positionsSoFar() throws IOException {
+        LedgerFacts now = await(gateway.facts(minHeight, patience));
+        int lineage = feed().lineage();
+        book.prepare(lineage, patience);
+        book.awaitHeight(now.day(), now.height(), patience);
+        Totals kept = book.use(lineage, DayIndex::openTotals);
+        if (kept != null && kept.day() == now.day() && kept.throughHeight() >= now.height())
+            return kept.positions(now.height());
+        var totals = new Totals(now.day(), new DayBounds(feed(), folder).startOf(now.day(), now));
+        var _ = read(upTo(now, totals.firstHeight()), entry -> {
+            onEntry.run();
+            if (entry.event().movesMoney()) totals.add(entry);
+        });
+        totals.reach(now.height());
+        return totals.positions(now.height());
+    }
+
     /// Empty for a day that was never open under a schedule.
     public Optional<LocalDate> dateOf(Day day) {
         return await(gateway.withOwnFloor().calendar(day.asOf(), patience)).dateOf(day.number());

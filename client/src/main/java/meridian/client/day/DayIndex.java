@@ -127,6 +127,12 @@ final class DayIndex {
         tables.save();
     }
 
+    /// As far as they are written.
+    @Nullable
+    Totals openTotals() {
+        return totalsAt(OPEN_DAY);
+    }
+
     @Nullable
     Totals closed(long day) {
         return totalsAt(keyOf(day));

@@ -27,16 +27,21 @@ final class EntrySorter implements Closeable {
     /// Shared by the runs' read buffers.
     private static final int MERGE_BYTES = 8 << 20;
 
+    private final Path folder;
     private final FileChannel file;
     private final int runEntries;
     private final List<FeedEntry> unsorted = new ArrayList<>();
     private final List<Run> runs = new ArrayList<>();
 
-    /// On POSIX the file loses its name at once, so not even a crash leaves it behind.
     EntrySorter(Path folder, int runEntries) throws IOException {
-        this.file =
-                FileChannel.open(folder.resolve(UUID.randomUUID() + ".sort"), CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
+        this.folder = folder;
+        this.file = newTemporaryFile();
         this.runEntries = runEntries;
+    }
+
+    /// On POSIX the file loses its name at once, so not even a crash leaves it behind.
+    FileChannel newTemporaryFile() throws IOException {
+        return FileChannel.open(folder.resolve(UUID.randomUUID() + ".sort"), CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
     }
 
     void add(FeedEntry entry) {

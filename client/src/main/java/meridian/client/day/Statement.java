@@ -2,6 +2,7 @@ package meridian.client.day;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.time.Instant;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.proof.FeedEntry;
@@ -69,6 +70,11 @@ public final class Statement implements Closeable {
 
     public boolean hasEntries() {
         return !entries.isEmpty();
+    }
+
+    /// An empty file beside its own, for what a writer adds to the entries. Closing the file deletes it.
+    public FileChannel newTemporaryFile() throws IOException {
+        return entries.newTemporaryFile();
     }
 
     public void accept(Visitor visitor) throws IOException {

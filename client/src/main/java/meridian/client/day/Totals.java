@@ -56,7 +56,7 @@ final class Totals implements Writable {
         throughHeight = height;
     }
 
-    /// Once the day is closed.
+    /// Of the day up to [#throughHeight].
     NetPositions positions(long asOf) {
         var bounds = new Day(day, firstHeight, throughHeight, Math.max(asOf, throughHeight));
         return new NetPositions(bounds, Collections.unmodifiableSortedMap(pairs), funding);

@@ -15,8 +15,9 @@ import meridian.client.hold.HoldBook;
 import meridian.client.store.Chores;
 import meridian.client.table.TableFolder;
 import meridian.client.view.FeedReader;
-import meridian.client.view.StoreLoop;
 import meridian.protocol.crypto.Hash;
+import meridian.transport.io.BeatPool;
+import meridian.transport.loop.PoolLoop;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,9 @@ public final class BankStore {
 
     private final Path data;
     private final String whose;
-    private final StoreLoop loop = new StoreLoop();
+    /// It may wait for the disk.
+    private final PoolLoop loop = new PoolLoop(BeatPool.OF_PROCESS);
+
     private final TableFolder tables;
     private final FeedReader reader;
     private final Chores errands = new Chores();

@@ -33,8 +33,11 @@ final class Departures {
     }
 
     private void planLeaving() {
-        if (!isPlanned) loop.after(Math.max(0, nextNanos - loop.nanoTime()), this::leave);
+        if (isPlanned) return;
         isPlanned = true;
+        // In a busy process, the frames of all its banks share those packets.
+        long tickNanos = loop.busyTickNanos();
+        loop.after(tickNanos > 0 ? loop.untilTick(tickNanos) : Math.max(0, nextNanos - loop.nanoTime()), this::leave);
     }
 
     private void leave() {

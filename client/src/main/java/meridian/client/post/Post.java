@@ -115,6 +115,11 @@ public final class Post {
         correspondent(bank).wake(untilMs);
     }
 
+    /// Asks all of a bank's gateways once to listen.
+    public void knock(int bank) {
+        relays.knock(bank, random.nextInt());
+    }
+
     /// Whether a bank answers, and yet none of its gateways keeps up with the letters.
     public boolean isBehind(int bank) {
         return correspondent(bank).isBehind();

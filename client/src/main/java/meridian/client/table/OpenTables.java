@@ -56,7 +56,7 @@ final class OpenTables implements Tables, AutoCloseable {
     }
 
     OpenTables(Path folder, boolean onlyReads) throws RocksDBException {
-        var tables = new LinkedHashSet<>(List.of(Table.KEPT, Table.PARTIES));
+        var tables = new LinkedHashSet<>(List.of(Table.KEPT, Table.PARTIES, Table.MIRROR));
         String path = RocksLogs.checked(folder);
         if (Files.exists(folder.resolve("CURRENT"))) {
             try (var plain = new Options()) {
@@ -202,6 +202,18 @@ final class OpenTables implements Tables, AutoCloseable {
         } finally {
             using.writeLock().unlock();
         }
+    }
+
+    @Override
+    public void erase(Table table, byte[] from, byte[] until) {
+        var _ = use(_ -> {
+            ColumnFamilyHandle family = families.get(table);
+            if (family == null) return false;
+            db.deleteFilesInRanges(family, List.of(from, until), false);
+            // For the files that also have other rows, which lose these at their next merge.
+            db.deleteRange(family, table.isLogged() ? TableOptions.LOGGED : TableOptions.UNLOGGED, from, until);
+            return true;
+        });
     }
 
     /// Links its files, as of now, into a folder that must not exist.

@@ -42,7 +42,7 @@ record Salvage(Path store) {
     private static final String LATE_LOG = "999999.log";
 
     private static final int ROWS_AT_ONCE = 1000;
-    private static final Set<Table> LOGGED = Set.of(Table.KEPT, Table.PARTIES);
+    private static final Set<Table> LOGGED = Set.of(Table.KEPT, Table.PARTIES, Table.MIRROR);
 
     /// Call it before the store is opened. If its list of files is cut short, RocksDB deletes the tables that it has
     /// forgotten, and reports nothing. With the list of another copy it may do the same to a log. A log that is
@@ -97,7 +97,7 @@ record Salvage(Path store) {
     /// Copies what these files have, and returns those that are left. Such a file is large, or could not be read, and
     /// nothing shows whether that will pass.
     ///
-    /// @param takesParties false to leave those, which may take hours, for a later call
+    /// @param takesParties false to leave those and the mirror's rows, which may take hours, for a later call
     List<Path> bringInto(Tables next, List<Path> files, boolean takesParties) throws IOException, RocksDBException {
         var left = new ArrayList<Path>();
         for (Path file : files) {
@@ -177,7 +177,7 @@ record Salvage(Path store) {
                 reader.open(file.toString());
                 Table table = tableOf(reader);
                 if (table == null) return true;
-                if (table.equals(Table.PARTIES) && !takesParties) return false;
+                if (!table.equals(Table.KEPT) && !takesParties) return false;
                 read(reader, (key, value) -> add(table, key, value));
             } catch (RocksDBException e) {
                 if (!DiskFaults.isDamage(e)) throw e;

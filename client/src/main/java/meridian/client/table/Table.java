@@ -11,8 +11,17 @@ public record Table(String name) {
     /// Logged: the parties of paid offers.
     public static final Table PARTIES = new Table("parties");
 
-    /// How far each view has read.
+    /// Logged: the rows that a bank's gateways share.
+    public static final Table MIRROR = new Table("mirror");
+
+    /// How far the views of those rows have read.
+    public static final Table MIRRORED = new Table("mirrored");
+
+    /// How far each view of the feed has read.
     public static final Table POSITIONS = new Table("positions");
+
+    /// The queued payments that have not ended.
+    public static final Table QUEUE = new Table("queue");
 
     public static final Table CREDITS = new Table("credits");
     public static final Table NAMES = new Table("names");
@@ -23,20 +32,47 @@ public record Table(String name) {
     public static final Table HOLDS = new Table("holds");
     public static final Table TOTALS = new Table("totals");
 
+    /// What the record of payments has beside its days.
+    public static final Table PAYMENT_LOG = new Table("payment-log");
+
     private static final String DAY = "day-";
+    private static final String PAYMENTS = "payments-";
+    private static final String PAYMENT_NAMES = "payment-names-";
 
     /// Each day has its own, so that it is never rewritten once it is closed, and goes at no cost.
     public static Table ofDay(long day) {
         return new Table(DAY + day);
     }
 
+    /// Likewise the record's rows of one day in UTC.
+    public static Table ofPayments(long day) {
+        return new Table(PAYMENTS + day);
+    }
+
+    /// Their names, from that day on.
+    public static Table ofPaymentNames(long firstDay) {
+        return new Table(PAYMENT_NAMES + firstDay);
+    }
+
     public OptionalLong day() {
-        return name.startsWith(DAY)
-                ? OptionalLong.of(Long.parseLong(name.substring(DAY.length())))
+        return numberAfter(DAY);
+    }
+
+    public OptionalLong paymentsDay() {
+        return numberAfter(PAYMENTS);
+    }
+
+    public OptionalLong paymentNamesDay() {
+        return numberAfter(PAYMENT_NAMES);
+    }
+
+    private OptionalLong numberAfter(String prefix) {
+        return name.startsWith(prefix)
+                ? OptionalLong.of(Long.parseLong(name.substring(prefix.length())))
                 : OptionalLong.empty();
     }
 
     public boolean isLogged() {
-        return equals(KEPT) || equals(PARTIES);
+        return equals(KEPT) || equals(PARTIES) || equals(MIRROR);
     }
 }

@@ -87,6 +87,10 @@ final class TableOptions {
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setLevel0FileNumCompactionTrigger(16);
 
+    /// Its rows are deflated already, and are added at the ends of a few ranges.
+    private static final ColumnFamilyOptions APPENDED =
+            common().setTableFormatConfig(RocksTables.within(CACHE)).setCompressionType(CompressionType.NO_COMPRESSION);
+
     private TableOptions() {}
 
     static ColumnFamilyDescriptor familyOf(Table table) {
@@ -94,9 +98,10 @@ final class TableOptions {
     }
 
     private static ColumnFamilyOptions of(Table table) {
-        if (table.equals(Table.CREDITS)) return BY_ID;
+        if (table.equals(Table.CREDITS) || table.paymentNamesDay().isPresent()) return BY_ID;
+        if (table.equals(Table.MIRROR)) return APPENDED;
         if (table.equals(Table.NAMES) || table.equals(Table.PARTIES)) return SELDOM_READ;
-        return table.day().isPresent() ? OF_A_DAY : REWRITTEN;
+        return table.day().isPresent() || table.paymentsDay().isPresent() ? OF_A_DAY : REWRITTEN;
     }
 
     private static ColumnFamilyOptions common() {

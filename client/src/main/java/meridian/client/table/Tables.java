@@ -61,6 +61,10 @@ public interface Tables {
     /// A view goes at once, so first [#save] what says that it is no longer counted on.
     void drop(Table view);
 
+    /// Deletes the rows from one key up to before another, at a cost that does not grow with their number. Some go at
+    /// once, so first [#save] what says that they are no longer counted on. After a crash any of them may be back.
+    void erase(Table table, byte[] from, byte[] until);
+
     static boolean beginsWith(byte[] key, byte[] prefix) {
         return key.length >= prefix.length && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
     }

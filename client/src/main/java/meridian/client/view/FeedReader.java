@@ -225,7 +225,12 @@ public final class FeedReader {
             if (page.restarts() != restarts) throw new UnavailableException("the ledger has been restarted");
             var proven = page.proven();
             return new Stretch(
-                    proven.entries(0), height, proven.throughHeight(), proven.timeMs(), proven.reachesTheEnd());
+                    proven.entries(0),
+                    height,
+                    proven.throughHeight(),
+                    proven.timeMs(),
+                    proven.reachesTheEnd(),
+                    proven.page().end().stamp());
         });
     }
 
@@ -266,7 +271,8 @@ public final class FeedReader {
                     packed.fromHeight(),
                     packed.throughHeight(),
                     packed.timeMs(),
-                    packed.reachesTheEnd());
+                    packed.reachesTheEnd(),
+                    packed.stamp());
             takeOnLanesWithin(page);
             var takers = new ArrayList<Seat>(followers);
             takers.removeIf(seat -> seat.next > page.throughHeight() + 1);

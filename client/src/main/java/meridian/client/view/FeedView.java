@@ -6,6 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import meridian.client.table.TableChanges;
 import meridian.client.table.Tables;
 import meridian.protocol.proof.FeedEntry;
+import meridian.protocol.proof.RulesStamp;
+import org.jspecify.annotations.Nullable;
 
 /// Something that follows from a bank's feed, and is kept in its store. The [FeedReader] calls it on its loop.
 public interface FeedView {
@@ -13,12 +15,19 @@ public interface FeedView {
     ///
     /// @param timeMs every block from before this ledger time is at `throughHeight` or below
     /// @param reachesTheEnd whether the node that gave it knew no later entry
-    record Stretch(List<FeedEntry> entries, long fromHeight, long throughHeight, long timeMs, boolean reachesTheEnd) {
+    /// @param stamp the rules and the branch at `throughHeight`, by the same proof. Null before version 5
+    record Stretch(
+            List<FeedEntry> entries,
+            long fromHeight,
+            long throughHeight,
+            long timeMs,
+            boolean reachesTheEnd,
+            @Nullable RulesStamp stamp) {
         Stretch from(long height) {
             if (height <= fromHeight) return this;
             List<FeedEntry> rest =
                     entries.stream().filter(entry -> entry.height() >= height).toList();
-            return new Stretch(rest, height, throughHeight, timeMs, reachesTheEnd);
+            return new Stretch(rest, height, throughHeight, timeMs, reachesTheEnd, stamp);
         }
     }
 

@@ -1,2 +1,2 @@
-/// Who may do what through a gateway: a bank's tokens and their scopes.
+/// Who may do what through a gateway: a bank's tokens, with their scopes and limits.
 package meridian.gateway.access;

@@ -19,11 +19,13 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.client.RestartedException;
 import meridian.client.UnavailableException;
 import meridian.gateway.access.Holder;
 import meridian.gateway.access.Scope;
 import meridian.gateway.json.Invalid;
+import meridian.gateway.liquidity.AccountFloor;
 import meridian.server.http.Audit;
 import meridian.server.http.HttpError;
 import meridian.server.http.Request;
@@ -72,6 +74,7 @@ public final class Api {
     private final Set<String> awaitedTakeovers = new HashSet<>();
     private volatile Map<Token, Holder> holders;
     private volatile Function<String, List<StartupException>> reload = _ -> List.of();
+    private volatile List<AccountFloor> floors = List.of();
     private volatile boolean isStopping;
     private volatile BooleanSupplier isWarming = () -> false;
 
@@ -87,7 +90,11 @@ public final class Api {
         DayRoutes.addTo(this);
         IsoRoutes.addTo(this);
         MessageRoutes.addTo(this);
+        RecordRoutes.addTo(this);
+        QueueRoutes.addTo(this);
         ContinuityRoutes.addTo(this);
+        ControlRoutes.addTo(this);
+        PageRoutes.addTo(this);
         OperatorRoutes.addTo(this, loopback, metrics);
     }
 
@@ -129,12 +136,24 @@ public final class Api {
 
     /// For [EmbeddedRoutes].
     static Api embedded(Token token, Caller caller) {
-        var api = new Api(Map.of(token, new Holder(caller.tenant().name(), caller.grant())));
+        var api = new Api(Map.of(token, new Holder(caller.tenant().name(), caller.grant(), caller.limits())));
+        ControlRoutes.addTo(api);
         MessageRoutes.addTo(api);
+        RecordRoutes.addTo(api);
+        QueueRoutes.addTo(api);
         FeedRoutes.addTo(api);
         LedgerRoutes.addTo(api);
         api.serve(caller.tenant());
         return api;
+    }
+
+    /// The page shows these accounts.
+    public void showFloors(List<AccountFloor> listed) {
+        floors = listed;
+    }
+
+    List<AccountFloor> floors() {
+        return floors;
     }
 
     /// The process is about to stop, so callers should go elsewhere. It still serves them.
@@ -217,6 +236,11 @@ public final class Api {
         route(method, pattern, List.of(Scope.PAY), parameters, false, (_, _) -> work, endpoint);
     }
 
+    /// The same for a GET under the scope `read` that waits for news.
+    void addLongPoll(String pattern, Set<String> parameters, Endpoint endpoint) {
+        route("GET", pattern, List.of(Scope.READ), parameters, false, (_, _) -> Work.OTHER, endpoint);
+    }
+
     private void route(
             String method,
             String pattern,
@@ -278,12 +302,16 @@ public final class Api {
         Token token = Token.shownBy(request);
         Holder holder = token == null ? null : holders.get(token);
         if (holder == null) throw Token.unauthorized();
-        var caller = new Caller(tenant(holder.bank()), holder.grant());
+        var caller = new Caller(tenant(holder.bank()), holder.grant(), holder.limits());
         for (Scope scope : anyOf) {
             if (caller.may(scope)) return caller;
         }
         Audit.logDenial(caller.name(), request.method() + " " + request.path(), Caller.MISSING_SCOPE);
         throw new HttpError(403, Caller.MISSING_SCOPE, caller.lacks(anyOf.getFirst()));
+    }
+
+    Stream<Holder> holdersOf(String bank) {
+        return holders.values().stream().filter(each -> each.bank().equals(bank));
     }
 
     List<String> banks() {

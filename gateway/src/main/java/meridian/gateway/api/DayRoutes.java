@@ -22,6 +22,7 @@ import meridian.client.day.BusinessDays;
 import meridian.client.day.Day;
 import meridian.client.day.NetPositions;
 import meridian.client.day.Statement;
+import meridian.gateway.iso.CamtDetails;
 import meridian.gateway.iso.CamtReport;
 import meridian.gateway.iso.CamtReport.Kind;
 import meridian.protocol.json.Json;
@@ -50,6 +51,11 @@ final class DayRoutes {
         Response make(BusinessDays days) throws IOException;
     }
 
+    @FunctionalInterface
+    private interface Netting {
+        NetPositions of(BusinessDays days) throws IOException;
+    }
+
     private final ReportTurns turns = ReportTurns.ofThisProcess();
 
     private DayRoutes() {}
@@ -59,6 +65,11 @@ final class DayRoutes {
         var parameters = Set.of("format", "account", "date", "min_height", "own_floor", "timeout_ms");
         api.add("GET", "/v1/days/{day}/statement", parameters, routes::statement);
         api.add("GET", "/v1/days/{day}/positions", Call.READ_PARAMETERS, routes::positions);
+        api.add(
+                "GET",
+                "/v1/positions",
+                Call.READ_PARAMETERS,
+                call -> routes.positions(call, BusinessDays::positionsSoFar));
         api.add(
                 "GET",
                 "/v1/report",
@@ -151,7 +162,7 @@ final class DayRoutes {
                     .withHeader("meridian-last-height", Long.toString(day.lastHeight()))
                     .withHeader("meridian-restarts", Integer.toString(statement.restarts()))
                     .withHeader("meridian-as-of", Long.toString(day.asOf()));
-        } catch (RuntimeException e) {
+        } catch (IOException | RuntimeException e) {
             statement.close();
             throw e;
         }
@@ -168,23 +179,33 @@ final class DayRoutes {
         });
     }
 
-    private static Response camt(Call call, Kind kind, Statement statement, LocalDate date) {
+    private static Response camt(Call call, Kind kind, Statement statement, LocalDate date) throws IOException {
         String currency = call.gateway().genesis().currency();
+        var details = CamtDetails.of(statement, new StatementSources(call.tenant(), statement, patienceOf(call)));
         return Response.stream(IsoRoutes.XML, out -> {
-            try (statement) {
-                CamtReport.write(out, kind, statement, call.spelling(), currency, date);
+            try (statement;
+                    details) {
+                CamtReport.write(out, kind, statement, details, call.spelling(), currency, date);
             }
         });
     }
 
+    private static Duration patienceOf(Call call) {
+        return Duration.ofMillis(call.request().queryNumber("timeout_ms", PAGE_MILLIS, Call.MAX_MILLIS));
+    }
+
     private CompletionStage<Response> positions(Call call) {
         long day = call.pathNumber("day", 1, Long.MAX_VALUE);
+        return positions(call, days -> days.netPositions(day));
+    }
+
+    private CompletionStage<Response> positions(Call call, Netting netting) {
         return run(call, days -> {
-            NetPositions positions = days.netPositions(day);
+            NetPositions positions = netting.of(days);
             Spelling spelling = call.spelling();
             var json = Json.object()
                     .put("bank", call.tenant().name())
-                    .put("day", day)
+                    .put("day", positions.day().number())
                     .put(
                             "date",
                             days.dateOf(positions.day())
@@ -229,11 +250,10 @@ final class DayRoutes {
 
     /// Makes a report on a thread of its own, which counts against the bank's share until the answer is written.
     private CompletableFuture<Response> start(Call call, Report report) {
-        var patience = Duration.ofMillis(call.request().queryNumber("timeout_ms", PAGE_MILLIS, Call.MAX_MILLIS));
         var entries = new AtomicLong();
         BusinessDays days = call.tenant()
                 .hosted()
-                .days(call.minHeight(), patience)
+                .days(call.minHeight(), patienceOf(call))
                 .through(call.gateway())
                 .tellingOfEachEntry(() -> {
                     if (entries.getAndIncrement() == ENTRIES_OF_A_SHORT_REPORT)

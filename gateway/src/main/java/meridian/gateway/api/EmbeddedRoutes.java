@@ -1,11 +1,14 @@
 package meridian.gateway.api;
 
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import meridian.client.UnavailableException;
 import meridian.client.host.HostedGateway;
 import meridian.gateway.access.Grant;
+import meridian.gateway.access.Scope;
+import meridian.gateway.access.TokenLimits;
 import meridian.gateway.iso.DirectoryFile;
 import meridian.gateway.iso.IsoSettings;
 import meridian.gateway.iso.SaltFile;
@@ -27,7 +30,16 @@ public final class EmbeddedRoutes {
     private final Routes routes;
 
     /// The roster must have the gateway's bank.
-    public EmbeddedRoutes(HostedGateway hosted, Roster roster, Path paymentKey, Path directory, IsoSettings iso) {
+    ///
+    /// @param token the name under which the bank's gateways count its sum for a day
+    public EmbeddedRoutes(
+            HostedGateway hosted,
+            Roster roster,
+            Path paymentKey,
+            Path directory,
+            IsoSettings iso,
+            String token,
+            TokenLimits limits) {
         String bank = roster.bank(hosted.gateway().bank()).name();
         // No route here reads a token's file or a gateway key's.
         Path none = Path.of("");
@@ -39,9 +51,12 @@ public final class EmbeddedRoutes {
                 DirectoryFile.open(directory, hosted.dataFolder(), roster),
                 iso,
                 SaltFile.open(bank, paymentKey),
-                new Metrics(hosted.dataFolder()));
-        Api api = Api.embedded(Token.of(secret), new Caller(tenant, Grant.payments(none)));
+                new Metrics(hosted.dataFolder()),
+                1);
+        var grant = new Grant(token, none, Set.of(Scope.READ, Scope.PAY, Scope.OPERATE));
+        Api api = Api.embedded(Token.of(secret), new Caller(tenant, grant, limits));
         TransferRoutes.addReceiptTo(api);
+        TransferRoutes.addCancelTo(api);
         routes = api.routes();
     }
 

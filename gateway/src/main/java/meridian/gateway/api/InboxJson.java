@@ -2,7 +2,6 @@ package meridian.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
@@ -34,14 +33,15 @@ final class InboxJson {
 
     private static final int OUTCOME_BYTES = 1280;
 
+    private static final int USUAL_CHARS = 8 << 10;
+    private static final ThreadLocal<CharBuffer> CHARACTERS =
+            ThreadLocal.withInitial(() -> CharBuffer.allocate(USUAL_CHARS));
+
     private final JsonGenerator json;
     private final Gateway gateway;
 
-    /// These serve every message of a page.
-    private final ByteArrayOutputStream report = new ByteArrayOutputStream(0);
-
+    /// It serves every message of a page.
     private final CharsetDecoder decoder = UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE);
-    private CharBuffer characters = CharBuffer.allocate(0);
 
     private InboxJson(JsonGenerator json, Gateway gateway) {
         this.json = json;
@@ -97,9 +97,9 @@ final class InboxJson {
                     json.writeNumberProperty("height", fate.height());
                     json.writeNumberProperty("index", fate.index());
                 }
-                report.reset();
-                Pacs002.write(report, List.of(), Stream.of(status));
-                writeXml(report.toByteArray());
+                byte[] report = Pacs002.bytesOf(List.of(), Stream.of(status));
+                json.writeName("xml");
+                json.writeUTF8String(report, 0, report.length);
             }
         }
         json.writeEndObject();
@@ -107,7 +107,7 @@ final class InboxJson {
 
     /// Another bank's bytes need not be UTF-8, and must not spoil the page.
     private void writeXml(byte[] xml) {
-        if (characters.capacity() < xml.length) characters = CharBuffer.allocate(xml.length);
+        CharBuffer characters = xml.length <= USUAL_CHARS ? CHARACTERS.get() : CharBuffer.allocate(xml.length);
         decoder.reset().decode(ByteBuffer.wrap(xml), characters.clear(), true);
         json.writeName("xml");
         json.writeString(characters.array(), 0, characters.position());

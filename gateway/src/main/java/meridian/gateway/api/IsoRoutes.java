@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import meridian.client.Status;
 import meridian.client.UnavailableException;
+import meridian.client.core.Gateway;
 import meridian.gateway.access.Scope;
 import meridian.gateway.iso.AgentsJson;
 import meridian.gateway.iso.Decider;
@@ -27,6 +28,7 @@ import meridian.gateway.iso.Settled;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.legacy.Legacy;
+import meridian.gateway.iso.legacy.LostDates;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.Orders;
 import meridian.gateway.payer.BankPayer;
@@ -71,11 +73,12 @@ final class IsoRoutes {
     private static CompletionStage<Response> pay(Call call) {
         Document document =
                 Pacs008.read(call.request().body(), call.request().header("Content-Type"), Orders.MAX_ELEMENTS);
-        return pay(
-                call,
-                document,
-                call.tenant()::translator,
-                payments -> payUnasked(call, instructionsOf(payments, call)));
+        return pay(call, document, call.tenant()::translator, payments -> {
+            Gateway view = call.gateway().untilRestart();
+            return payUnasked(call, instructionsOf(payments, call))
+                    .thenCompose(settled -> call.tenant()
+                            .noteUnasked(view, payments, settled, call.request().thread()));
+        });
     }
 
     private static CompletionStage<Settled> payUnasked(Call call, List<Instruction> instructions) {
@@ -154,8 +157,9 @@ final class IsoRoutes {
     }
 
     private static void holdKinOf(List<Instruction> instructions, Call call) {
+        var view = call.gateway().agents();
         long kin = instructions.stream()
-                .mapToLong(each -> each.identity().kinToExpect())
+                .mapToLong(each -> each.identity().kinToExpect() + LostDates.kinToExpect(each.identity(), view))
                 .sum();
         long charged = call.request().path().equals(PAY)
                 ? (long) COPIES_FOR_KIN * call.request().body().length
@@ -184,9 +188,13 @@ final class IsoRoutes {
         requireFourthRules(call);
         holdKinOf(instructions, call);
         long startNanos = System.nanoTime();
+        Gateway view = call.gateway().untilRestart();
         var settling = call.tenant()
                 .payerOfUnasked()
-                .payUnasked(instructions, Rejecting.PERMANENT, call.turn(), callerOf(call));
+                .payUnasked(instructions, Rejecting.PERMANENT, call.turn(), callerOf(call))
+                .thenCompose(settled -> call.tenant()
+                        .noteRejections(
+                                view, instructions, settled, call.request().thread()));
         return call.answer(settling, settled -> {
             count(call, settled.settlements(), startNanos);
             return Response.json(
@@ -209,19 +217,17 @@ final class IsoRoutes {
     }
 
     static void count(Call call, List<Settlement> settlements, long startNanos) {
-        call.tenant()
-                .countAnswers(
-                        settlements.size(),
-                        i -> settlements.get(i).answer().status(),
-                        i -> settlements.get(i).answer().basis(),
-                        startNanos);
+        call.tenant().countAnswers(settlements, startNanos);
         if (!settlements.isEmpty())
             call.noteReason(settlements.getLast().answer().reason());
     }
 
     static BankPayer.Caller callerOf(Call call) {
         return new BankPayer.Caller(
-                call.await(), call.writeTimeout(), call.request().thread());
+                call.await(),
+                call.writeTimeout(),
+                call.request().thread(),
+                call.caller().spender());
     }
 
     private static CompletionStage<Response> reload(Call call) {

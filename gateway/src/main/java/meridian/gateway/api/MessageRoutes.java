@@ -1,7 +1,6 @@
 package meridian.gateway.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
 import java.util.List;
@@ -9,8 +8,6 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -33,7 +30,10 @@ import meridian.gateway.letter.Ticket;
 import meridian.gateway.payer.BankPayer;
 import meridian.protocol.json.Json;
 import meridian.server.http.HttpError;
+import meridian.server.http.RepeatedRefusal;
 import meridian.server.http.Response;
+import meridian.transport.io.BeatPool;
+import meridian.transport.io.CoarseTimeouts;
 import tools.jackson.databind.node.ObjectNode;
 
 /// Messages between banks: what a bank's own system sends, and its inbox.
@@ -47,6 +47,11 @@ final class MessageRoutes {
     /// An exchange that has failed answers nobody.
     private static final Duration GRACE = Duration.ofSeconds(2);
 
+    /// It is returned and not thrown, since each stage of a failed future would record a stack trace.
+    private static final RepeatedRefusal OVERLOADED = new RepeatedRefusal(new HttpError(
+                    429, "overloaded", "earlier payments are more than can be served soon; this request did nothing")
+            .toResponse());
+
     private MessageRoutes() {}
 
     static void addTo(Api api) {
@@ -57,9 +62,12 @@ final class MessageRoutes {
     }
 
     private static CompletionStage<Response> send(Call call) {
-        if (call.request().isOverloaded() && isNewWork(call))
-            throw new HttpError(
-                    429, "overloaded", "earlier payments are more than can be served soon; this request did nothing");
+        BeatPool.OF_PROCESS.noteCall();
+        if (call.request().isOverloaded()) {
+            OpenBodies open = call.tenant().openBodies();
+            if (isNewWork(call.request().body(), open))
+                return completedFuture(call.request().refuse(OVERLOADED, body -> isNewCall(body, open)));
+        }
         Posted posted =
                 Pacs008.readAndKeep(call.request().body(), call.request().header("Content-Type"), MAX_TRANSACTIONS);
         return switch (posted.kind()) {
@@ -77,10 +85,15 @@ final class MessageRoutes {
         };
     }
 
+    /// For a call that its connection may refuse by itself. Left uncounted, an overload would end the beat.
+    private static boolean isNewCall(byte[] body, OpenBodies open) {
+        BeatPool.OF_PROCESS.noteCall();
+        return isNewWork(body, open);
+    }
+
     /// A verdict ends work that was let in, so refusing it would turn an overload into time-outs.
-    private static boolean isNewWork(Call call) {
-        byte[] body = call.request().body();
-        return !call.tenant().openBodies().has(body) && !Pacs008.beginsAsVerdict(body);
+    private static boolean isNewWork(byte[] body, OpenBodies open) {
+        return !open.has(body) && !Pacs008.beginsAsVerdict(body);
     }
 
     private static <T> List<T> allIn(Posted posted, Function<Element, List<T>> reader) {
@@ -155,6 +168,7 @@ final class MessageRoutes {
     }
 
     private static CompletionStage<Response> judge(Call call, List<SystemVerdict> verdicts) {
+        call.caller().requireAllAccounts("a verdict");
         Duration timeout = call.writeTimeout();
         return call.answer(inTime(exchange(call).judge(verdicts, timeout), timeout), statuses -> {
             if (statuses.stream().anyMatch(each -> NotTaken.in(each).isEmpty()))
@@ -167,6 +181,7 @@ final class MessageRoutes {
     }
 
     private static CompletionStage<Response> inbox(Call call) {
+        call.caller().requireAllAccounts("the inbox");
         call.request().requireNoBody();
         long ack = call.request().queryNumber("ack", 0, Long.MAX_VALUE);
         int limit = (int) call.request().queryNumber("limit", PAGE, MAX_PAGE);
@@ -229,10 +244,10 @@ final class MessageRoutes {
     }
 
     private static <T> CompletableFuture<T> inTime(CompletableFuture<T> answer, Duration timeout) {
-        return answer.orTimeout(timeout.plus(GRACE).toNanos(), TimeUnit.NANOSECONDS)
-                .exceptionallyCompose(failure -> failedFuture(
-                        failure instanceof TimeoutException
-                                ? new UnavailableException("the gateway's messages have stalled; send it again")
-                                : failure));
+        return CoarseTimeouts.limit(
+                answer,
+                timeout.plus(GRACE),
+                late -> late.completeExceptionally(
+                        new UnavailableException("the gateway's messages have stalled; send it again")));
     }
 }

@@ -6,6 +6,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletionStage;
 import meridian.client.Answers;
 import meridian.gateway.access.Scope;
+import meridian.gateway.iso.ReservedRow;
 import meridian.gateway.json.Fields;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.OperationForm;
@@ -36,6 +37,7 @@ final class MixedOperations {
 
     /// Serves a request whose one operation is given by its path, and whose route has checked the scope.
     static CompletionStage<Response> submit(Call call, String id, Operation operation) {
+        ReservedRow.requireOutside(operation.id());
         var one = new MixedOperations(call);
         one.logIfPrivileged(operation);
         return one.submit(Orders.of(call.gateway().bank(), id, operation));
@@ -53,6 +55,7 @@ final class MixedOperations {
 
     private Operation read(Fields fields, Vocabulary words) {
         Operation operation = OperationForm.ANY.reader().apply(fields, words);
+        ReservedRow.requireOutside(operation.id());
         Scope needed = Scope.of(operation.kind());
         if (!call.caller().maySend(operation.kind())) {
             // Once for a request, so that a token without the scope cannot fill the disk by the array.

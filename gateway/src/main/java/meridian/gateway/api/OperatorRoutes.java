@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import meridian.client.GatewayStatus;
 import meridian.client.store.BackupStatus;
 import meridian.gateway.access.Scope;
+import meridian.gateway.presence.Presence;
 import meridian.gateway.store.InboxProgress;
 import meridian.protocol.json.Json;
 import meridian.server.http.HttpError;
@@ -120,6 +121,8 @@ final class OperatorRoutes {
                 .put("height", backup.height())
                 .put("pending_bytes", backup.pendingBytes())
                 .put("problem", backup.problem());
+        Presence presence = tenant.presence();
+        json.put("signed_off", presence == Presence.UNKNOWN ? null : (Boolean) (presence == Presence.SIGNED_OFF));
         InboxProgress inbox = tenant.inboxProgress();
         json.putObject("inbox")
                 .put("state", inbox.stage().label())

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import meridian.client.Answer;
 import meridian.client.Answers;
 import meridian.client.Await;
+import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.gateway.json.Invalid;
@@ -17,6 +18,7 @@ import meridian.gateway.json.OrderForm;
 import meridian.gateway.json.Orders;
 import meridian.gateway.json.Orders.Order;
 import meridian.gateway.json.OutcomeJson;
+import meridian.gateway.limit.Spender;
 import meridian.protocol.proof.Receipt;
 import meridian.server.http.Request;
 import meridian.server.http.Response;
@@ -104,16 +106,18 @@ final class Outcomes {
             return CompletableFuture.completedFuture(
                     invalid(orders.all().getFirst().id(), invalid));
         long startNanos = System.nanoTime();
-        return call.gateway()
-                .submit(orders.valid().packed(), turn, await, timeout)
-                .thenComposeAsync(
-                        answers -> {
-                            call.tenant().countAnswers(answers, startNanos);
-                            if (answers.size() > 0) call.noteReason(answers.reason(answers.size() - 1));
-                            observer.accept(answers);
-                            return new Outcomes(call, orders, answers, withReceipts).response();
-                        },
-                        call.request().thread());
+        Spender spender = call.caller().spender();
+        CompletableFuture<Answers> submitted = spender == null
+                ? call.gateway().submit(orders.valid().packed(), turn, await, timeout)
+                : new LimitedOrders(call, spender, orders.valid()).submit(turn, await, timeout);
+        return submitted.thenComposeAsync(
+                answers -> {
+                    call.tenant().countAnswers(answers, startNanos);
+                    if (answers.size() > 0) call.noteReason(answers.reason(answers.size() - 1));
+                    observer.accept(answers);
+                    return new Outcomes(call, orders, answers, withReceipts).response();
+                },
+                call.request().thread());
     }
 
     /// It has the fields of both an outcome and an error, so that a caller may read it as either.
@@ -141,7 +145,7 @@ final class Outcomes {
 
     private CompletionStage<Response> response() {
         boolean anyRefused = IntStream.range(0, answers.size())
-                .anyMatch(i -> answers.status(i).isTurnedAway());
+                .anyMatch(i -> answers.status(i).isTurnedAway() && !Reasons.isLimit(answers.reason(i)));
         return anyRefused
                 ? outcomes().thenApply(all -> all.withHeader("retry-after", RETRY_AFTER_SECONDS))
                 : outcomes();

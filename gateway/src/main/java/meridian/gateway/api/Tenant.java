@@ -3,12 +3,17 @@ package meridian.gateway.api;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.function.IntFunction;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToDoubleFunction;
+import meridian.client.Answer;
 import meridian.client.Answers;
 import meridian.client.Basis;
 import meridian.client.GatewayState;
@@ -20,15 +25,29 @@ import meridian.gateway.exchange.Exchange;
 import meridian.gateway.exchange.ExchangeHost;
 import meridian.gateway.iso.ByBank;
 import meridian.gateway.iso.DirectoryFile;
+import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.IsoSettings;
 import meridian.gateway.iso.Payers;
+import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.SaltKeys;
+import meridian.gateway.iso.Settled;
+import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Translator;
+import meridian.gateway.limit.Spenders;
 import meridian.gateway.payer.BankPayer;
+import meridian.gateway.presence.Presence;
+import meridian.gateway.presence.SignOffs;
+import meridian.gateway.queue.PaymentQueue;
+import meridian.gateway.queue.QueuePage;
+import meridian.gateway.record.PaymentRecord;
 import meridian.gateway.store.InboxProgress;
+import meridian.gateway.tally.MessageTally;
+import meridian.gateway.tally.TallyMetrics;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.port.Loop;
 import meridian.protocol.stage.Stage;
 import meridian.server.metrics.Metrics;
+import meridian.transport.loop.ThreadLoop;
 import org.jspecify.annotations.Nullable;
 
 /// One bank that this process serves, with its metrics.
@@ -43,10 +62,13 @@ public final class Tenant {
     private final Path gatewayKeyFile;
     private final AtomicLongArray outcomes = new AtomicLongArray(Status.values().length);
     private final AtomicLongArray certificates = new AtomicLongArray(Basis.values().length);
+    private final LongAdder held = new LongAdder();
     private final Timer writes;
     private final DirectoryFile directory;
     private final IsoSettings iso;
     private final ExchangeHost exchange;
+    private final Spenders spenders;
+    private final MessageTally tally;
     private final OpenBodies openBodies = new OpenBodies();
     private final Semaphore reports = new Semaphore(MAX_REPORTS);
     private final Semaphore holdSearches = new Semaphore(MAX_HOLD_SEARCHES);
@@ -59,7 +81,8 @@ public final class Tenant {
             DirectoryFile directory,
             IsoSettings iso,
             SaltKeys saltKeys,
-            Metrics metrics) {
+            Metrics metrics,
+            int banksOfProcess) {
         this.directory = directory;
         this.iso = iso;
         this.name = name;
@@ -76,6 +99,7 @@ public final class Tenant {
             Tags tags = bank.and("status", status.label());
             metrics.counter("gateway.outcomes", "Answers to HTTP writes", tags, () -> outcomes.get(status.ordinal()));
         }
+        metrics.counter("gateway.outcomes", "Answers to HTTP writes", bank.and("status", "held"), held::sum);
         for (Basis basis : List.of(Basis.VOTED, Basis.LOCKED, Basis.COMMIT)) {
             metrics.counter(
                     "gateway.certified",
@@ -109,15 +133,47 @@ public final class Tenant {
                 "That the backup under way has yet to store",
                 bank,
                 () -> hosted.backupStatus().pendingBytes());
-        exchange = new ExchangeHost(hosted, paymentKeyFile, saltKeys, iso.stampZone(), this::translatorByBank);
+        metrics.gauge(
+                "gateway.backup.shares.disk",
+                "1 while the loss of the bank's disk may take its backups too",
+                bank,
+                new SharedDiskGauge(hosted.backupSettings(), hosted.dataFolder())::read);
+        tally = TallyMetrics.newTally(metrics, bank, banksOfProcess, hosted.gateway()::roster);
+        spenders = new Spenders(hosted.gateway(), saltKeys, () -> LimitsThread.OF_PROCESS, new SecureRandom());
+        exchange = new ExchangeHost(hosted, paymentKeyFile, saltKeys, iso, tally, spenders, this::translatorByBank);
+        metrics.gauge(
+                "gateway.signed.off",
+                "1 while the bank has signed off for maintenance",
+                bank,
+                () -> presence() == Presence.SIGNED_OFF ? 1 : 0);
         String runOut = "Messages that nobody acknowledged in seven days";
         metrics.counter("gateway.messages.run.out", runOut, bank.and("way", "sent"), exchange::sentRunOut);
         metrics.counter("gateway.messages.run.out", runOut, bank.and("way", "received"), exchange::receivedRunOut);
+        metrics.counter(
+                "gateway.second.credits",
+                "Accepted payments that another bank has paid too",
+                bank,
+                exchange::secondCredits);
         metrics.gauge(
                 "gateway.inbox.behind",
                 "1 while a bank that uses messages can be shown no offer here",
                 bank,
                 () -> exchange.progress().isBehind() ? 1 : 0);
+        metrics.gauge(
+                "gateway.queue.depth",
+                "Payments that wait",
+                bank,
+                () -> exchange.queueSize().depth());
+        metrics.gauge(
+                "gateway.queue.oldest.seconds",
+                "For how long a payment has been due and unpaid",
+                bank,
+                () -> exchange.queueSize().oldestMs() / 1000.0);
+        metrics.gauge(
+                "gateway.queue.held",
+                "1 while payments wait for their release after a restart ceremony",
+                bank,
+                () -> exchange.queueSize().isHeld() ? 1 : 0);
         hosted.closeFirst(exchange::close);
         exchange.resume();
     }
@@ -162,6 +218,56 @@ public final class Tenant {
         return exchange.exchange();
     }
 
+    /// It starts when the process first sees a limited token.
+    private static final class LimitsThread {
+        static final Loop OF_PROCESS = new ThreadLoop("limits");
+
+        private LimitsThread() {}
+    }
+
+    public Spenders spenders() {
+        return spenders;
+    }
+
+    MessageTally tally() {
+        return tally;
+    }
+
+    @Nullable
+    Long defaultAccount() {
+        return iso.defaultAccounts().get(name);
+    }
+
+    Presence presence() {
+        return exchange.signOffs().presence();
+    }
+
+    /// From then on it listens, since offers are to be rejected at once.
+    SignOffs signOffs() {
+        var _ = exchange();
+        return exchange.signOffs();
+    }
+
+    boolean keepsRecord() {
+        return exchange.keepsRecord();
+    }
+
+    PaymentRecord record() {
+        return exchange.record();
+    }
+
+    CompletionStage<Settled> noteUnasked(Gateway view, List<Payment> payments, Settled settled, Executor thread) {
+        return exchange.noteUnasked(view, payments, settled, thread);
+    }
+
+    CompletionStage<Settled> noteRejections(Gateway view, List<Instruction> sent, Settled settled, Executor thread) {
+        return exchange.noteRejections(view, sent, settled, thread);
+    }
+
+    CompletableFuture<QueuePage> listQueue(PaymentQueue.Query query) {
+        return exchange.listQueue(query);
+    }
+
     BankPayer payerOfUnasked() {
         return exchange.payerOfUnasked();
     }
@@ -180,7 +286,7 @@ public final class Tenant {
     /// The same for a message between banks.
     Translator translatorByBank() {
         int bank = gateway().bank();
-        Long number = iso.defaultAccounts().get(name);
+        Long number = defaultAccount();
         return translator(new ByBank(bank, number == null ? null : new AccountId(bank, number), iso.stampZone()));
     }
 
@@ -203,15 +309,23 @@ public final class Tenant {
     }
 
     void countAnswers(Answers answers, long startNanos) {
-        countAnswers(answers.size(), answers::status, answers::basis, startNanos);
+        writes.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+        for (int i = 0; i < answers.size(); i++) count(answers.status(i), answers.basis(i));
     }
 
-    void countAnswers(int count, IntFunction<Status> statuses, IntFunction<Basis> bases, long startNanos) {
+    /// A message that was read is not invalid, but held until its sender or the time has put something right.
+    void countAnswers(List<Settlement> settlements, long startNanos) {
         writes.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-        for (int i = 0; i < count; i++) {
-            outcomes.incrementAndGet(statuses.apply(i).ordinal());
-            certificates.incrementAndGet(bases.apply(i).ordinal());
+        for (Settlement each : settlements) {
+            Answer answer = each.answer();
+            if (answer.status() == Status.INVALID) held.increment();
+            else count(answer.status(), answer.basis());
         }
+    }
+
+    private void count(Status status, Basis basis) {
+        outcomes.incrementAndGet(status.ordinal());
+        certificates.incrementAndGet(basis.ordinal());
     }
 
     void countInvalid(int count) {

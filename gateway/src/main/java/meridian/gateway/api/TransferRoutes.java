@@ -25,6 +25,10 @@ final class TransferRoutes {
         }
         api.add("GET", "/v1/transfers/{id}", Call.READ_PARAMETERS, TransferRoutes::lookUp);
         addReceiptTo(api);
+        addCancelTo(api);
+    }
+
+    static void addCancelTo(Api api) {
         api.add(
                 "POST",
                 "/v1/transfers/{id}/cancel",

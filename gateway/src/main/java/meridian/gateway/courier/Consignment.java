@@ -200,6 +200,8 @@ final class Consignment {
         // Only a letter that stands for a while makes the post look for a gateway that has restarted.
         offer(Math.min(Math.max(pauseAt(ageNanos), 2 * ageNanos), STANDING_NANOS));
         if (ageNanos < RECEIVERS_HEAD_START_NANOS || !movesMoney()) return;
+        if (transfer != null && reach == Reach.NOT_REACHED && !(state instanceof Unproven))
+            out.accept(new ConsignmentEffect.Locate(transfer));
         // The request may have given up, or be lost.
         if (state instanceof Unproven open && !open.doubt().isLookingUp()) {
             state = open.with(open.doubt().lookingUp(true));

@@ -30,6 +30,9 @@ sealed interface ConsignmentEffect {
     /// Finds out whether its transfer was made.
     record LookUp(Bytes letter) implements ConsignmentEffect {}
 
+    /// Tells the receiver where its transfer is, since that may have forgotten the credit.
+    record Locate(UUID transfer) implements ConsignmentEffect {}
+
     record Tell(CourierCaller caller, CourierCaller.Standing standing) implements ConsignmentEffect {}
 
     enum End implements ConsignmentEffect {

@@ -221,6 +221,8 @@ final class Depot implements Shard.Worker<DepotEvent> {
                         .of(noticeIn(letter), item.bank())
                         .thenAccept(finding -> send(one, new ConsignmentEvent.Found(finding)));
             }
+            case ConsignmentEffect.Locate(UUID transfer) ->
+                transfers.locate(transfer, item.ref(), hint -> post.tell(item.bank(), Note.encode(hint)));
             case ConsignmentEffect.Tell(CourierCaller caller, Standing standing) -> {
                 Deadline<DepotEvent> deadline = patience.remove(caller);
                 if (deadline != null) deadline.cancel();

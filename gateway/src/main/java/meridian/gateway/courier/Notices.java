@@ -21,11 +21,14 @@ import meridian.client.post.Post;
 import meridian.gateway.courier.Arrival.State;
 import meridian.gateway.inbox.Delivery;
 import meridian.gateway.inbox.Tray;
+import meridian.gateway.iso.Kind;
+import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Note;
 import meridian.gateway.letter.Reach;
 import meridian.gateway.letter.Room;
 import meridian.gateway.letter.Ticket;
 import meridian.gateway.letter.Unreadable;
+import meridian.gateway.record.PaymentLog;
 import meridian.gateway.shard.Shard;
 import meridian.gateway.store.CreditIndex;
 import meridian.gateway.store.CreditQuery;
@@ -33,6 +36,7 @@ import meridian.gateway.store.CreditsFound;
 import meridian.gateway.store.Fate;
 import meridian.gateway.store.Seen;
 import meridian.gateway.store.Spool;
+import meridian.gateway.tally.MessageTally;
 import meridian.protocol.flow.Budget;
 import meridian.protocol.port.Loop;
 import meridian.protocol.wire.Bytes;
@@ -73,6 +77,8 @@ public final class Notices {
     private final Post post;
     private final CreditIndex credits;
     private final Tray tray;
+    private final MessageTally tally;
+    private final PaymentLog log;
     private final Spool spool;
     private final Unreadable unreadable;
     private final Shard<Event> shard;
@@ -87,6 +93,10 @@ public final class Notices {
     private final Map<Ticket.Ref, Arrival> held = new LinkedHashMap<>();
 
     private final Set<Spool.Item> left = new HashSet<>();
+
+    /// The files of earlier lives, so that a message which comes again before its file is read is no younger for it.
+    private final Map<Ticket.Ref, Spool.Item> earlier = new HashMap<>();
+
     private final Map<Ticket.Ref, Set<Arrival>> byShown = new HashMap<>();
 
     /// By what the inbox called them.
@@ -103,7 +113,11 @@ public final class Notices {
             Tray tray,
             Spool spool,
             Unreadable unreadable,
-            Budget.Share heap) {
+            Budget.Share heap,
+            MessageTally tally,
+            PaymentLog log) {
+        this.log = log;
+        this.tally = tally;
         this.gateway = gateway;
         this.post = post;
         this.credits = credits;
@@ -142,6 +156,7 @@ public final class Notices {
         switch (event) {
             case Event.Came(Line line, Note.Notice notice) -> came(line, notice);
             case Event.Listed(List<Spool.Item> items, boolean hasCaughtUp) -> {
+                if (!hasCaughtUp) items.forEach(item -> earlier.put(item.ref(), item));
                 if (hasCaughtUp) items.stream().filter(left::add).forEach(this::takeUp);
                 else if (!items.isEmpty()) later(PAUSE, new Event.Probe(items));
             }
@@ -167,7 +182,8 @@ public final class Notices {
                 line.reply(noted(ref, Reach.TAKEN));
                 return;
             }
-            Spool.Item item = custody.itemOf(Spool.Side.FROM, line.bank(), ref, Note.encode(notice).length);
+            Spool.Item item = earlier.get(ref);
+            if (item == null) item = custody.itemOf(Spool.Side.FROM, line.bank(), ref, Note.encode(notice).length);
             if (!forChecked.admits(item.bank(), item.weight())) return;
             forChecked.charge(item.bank(), item.weight());
             one = new Arrival(item, new State.Checking(notice), Arrival.File.NONE);
@@ -219,6 +235,7 @@ public final class Notices {
     private void drop(Arrival one) {
         one.state = new State.Ended();
         left.remove(one.item);
+        earlier.remove(one.item.ref());
         spool.remove(one.item);
     }
 
@@ -300,7 +317,10 @@ public final class Notices {
     private void show(Arrival one, Delivery.Told told) {
         if (!(one.state instanceof State.Proving(Ticket.Ref shown))) return;
         one.state = new State.Shown(shown);
+        if (told.credit() != null) log.told(told.credit(), told.salt(), told.xml(), told.original(), gateway.genesis());
         tray.add(one.item.ref(), told, () -> acknowledged(shown));
+        // A pacs.009 was counted as an offer.
+        if (told.kind() == Kind.RETURN) tally.received(told.from(), Verdict.PAID);
         confirm(one);
     }
 

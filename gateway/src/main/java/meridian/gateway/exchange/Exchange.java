@@ -33,15 +33,23 @@ import meridian.gateway.letter.Note;
 import meridian.gateway.letter.SignedVerdict;
 import meridian.gateway.letter.Ticket;
 import meridian.gateway.letter.Unreadable;
+import meridian.gateway.mirror.Mirror;
+import meridian.gateway.mirror.TwinPost;
 import meridian.gateway.payee.Receiving;
 import meridian.gateway.payer.Allowance;
 import meridian.gateway.payer.BankPayer;
 import meridian.gateway.payer.OfferParts;
 import meridian.gateway.payer.Offers;
 import meridian.gateway.payer.Vouchers;
+import meridian.gateway.presence.Presence;
+import meridian.gateway.queue.PaymentQueue;
+import meridian.gateway.queue.QueuePage;
+import meridian.gateway.queue.QueueStore;
+import meridian.gateway.record.PaymentLog;
 import meridian.gateway.shard.Shards;
 import meridian.gateway.store.CreditIndex;
 import meridian.gateway.store.Spool;
+import meridian.gateway.tally.MessageTally;
 import meridian.protocol.flow.Budget;
 import meridian.protocol.port.Loop;
 import meridian.protocol.wire.Reader;
@@ -55,6 +63,8 @@ public final class Exchange {
     private final Vouchers vouchers;
     private final Loop loop;
     private final Post post;
+    private final Mirror mirror;
+    private final TwinPost twins;
     private final Offers offers;
     private final Tray tray;
     private final Receiving receiving;
@@ -62,11 +72,13 @@ public final class Exchange {
     private final Courier courier;
     private final Notices notices;
     private final BankPayer payer;
-    private final OfferParts offerParts;
+    private final PaymentQueue queue;
     private final Followups followups;
     private final Allowance allowance;
     private final Budget.Share letters;
     private final Unreadable unreadable;
+    private final MessageTally tally;
+    private final PaymentLog log;
     private final OpenCalls calls = new OpenCalls();
 
     /// Makes one that does nothing until [#start].
@@ -80,32 +92,43 @@ public final class Exchange {
             RandomGenerator random,
             CreditIndex index,
             Spool spool,
+            QueueStore queued,
             BankPayer.Means means,
-            Supplier<Translator> translator) {
+            Supplier<Translator> translator,
+            Supplier<Presence> presence) {
         this.loop = loop;
         SaltKeys keys = means.keys();
+        tally = means.tally();
+        log = means.log();
         allowance = new Allowance(gateway.budgets().queues().newShare());
         letters = gateway.budgets().letters().newShare();
         unreadable = new Unreadable(gateway, loop);
         post = new Post(gateway, loop, random, this::read);
+        mirror = queued.mirror();
+        twins = new TwinPost(gateway, loop, post, mirror);
         tray = new Tray(loop, random.nextLong(1, 1L << 52));
-        receiving = new Receiving(gateway, loop, shards, post, tray, index, translator, unreadable, letters);
+        receiving = new Receiving(
+                gateway, loop, shards, post, tray, index, translator, unreadable, letters, tally, presence, log);
         isStalled = () -> gateway.status().problem().equals(Reasons.STALLED);
         courier = new Courier(gateway, loop, post, keys, spool, letters);
-        notices = new Notices(gateway, loop, post, index, tray, spool, unreadable, letters);
+        notices = new Notices(gateway, loop, post, index, tray, spool, unreadable, letters, tally, log);
         var safekeeping = new CourierAsSafe(courier);
         offers = new Offers(gateway, loop, post, safekeeping);
         vouchers = new Vouchers(gateway, loop, post, keys, offers);
-        offerParts = new OfferParts(offers, vouchers, safekeeping, allowance);
+        var offerParts = new OfferParts(offers, vouchers, safekeeping, allowance);
         payer = new BankPayer(gateway, shards, means, this::earlierPayments);
-        followups = new Followups(gateway, loop, keys, index, new OffersOfBothSides(offers, receiving), payer, courier);
+        queue = new PaymentQueue(gateway, loop, queued, payer, offerParts, means, translator);
+        followups = new Followups(
+                gateway, loop, means, index, new OffersOfBothSides(offers, receiving, queue), payer, courier);
     }
 
     public void start() {
         receiving.start();
         post.start();
+        twins.start();
         courier.start();
         notices.start();
+        queue.start();
         loop.every(TICK, () -> {
             offers.tick();
             tray.tick();
@@ -115,6 +138,7 @@ public final class Exchange {
     /// The last call on its loop. It completes once all is on disk.
     CompletableFuture<?> end() {
         calls.end();
+        queue.end();
         allowance.share().close();
         letters.close();
         return receiving.end();
@@ -122,23 +146,32 @@ public final class Exchange {
 
     /// Call it on the loop.
     boolean hasErrands() {
-        return courier.hasErrands();
+        return courier.hasErrands() || mirror.hasQueue();
     }
 
     /// Offers each transaction to its payee's bank, and settles it by the verdict. It answers by the timeout, and goes
-    /// on with what is open until that has ended.
+    /// on with what is open until that has ended. What may wait is [queued][PaymentQueue].
     ///
     /// @param payments translated [ByBank]
     /// @param cuttings see [Posted#cuttings]
     public BankPayer.Paying pay(List<Payment> payments, List<byte[]> cuttings, BankPayer.Caller caller) {
-        BankPayer.Paying paying = payer.offer(offerParts, payments, cuttings, caller);
-        return new BankPayer.Paying(calls.of(paying.settled()), paying.taken());
+        BankPayer.Paying paying = queue.pay(payments, cuttings, caller);
+        return new BankPayer.Paying(
+                calls.of(paying.settled()
+                        .thenCompose(all -> log.onceSaved(all, PaymentLog.hasRejection(all.settlements())))),
+                paying.taken());
+    }
+
+    public CompletableFuture<QueuePage> listQueue(PaymentQueue.Query query) {
+        return calls.of(queue.list(query));
     }
 
     /// Pays returns. It answers by the timeout, and goes on with what is open for a while.
     public CompletableFuture<List<Settlement>> giveBack(
             Translator translator, List<Return> sent, List<byte[]> cuttings, BankPayer.Caller caller) {
-        return calls.of(followups.giveBack(translator, sent, cuttings, allowance, caller));
+        return calls.of(followups
+                .giveBack(translator, sent, cuttings, allowance, caller)
+                .thenCompose(all -> log.onceSaved(all, true)));
     }
 
     /// Takes a message that moves nothing to another bank's inbox.
@@ -161,7 +194,10 @@ public final class Exchange {
     ///
     /// @param ack of an earlier page that the caller has stored, or 0
     public CompletableFuture<Tray.Page> poll(long ack, int limit, Duration timeout) {
-        return onLoop(() -> tray.poll(ack, limit, timeout));
+        return tally.polls()
+                .during(onLoop(() -> tray.poll(ack, limit, timeout)))
+                .thenCompose(
+                        page -> log.onlyIfSaved(page, page.messages().stream().anyMatch(Delivery::isForRecord)));
     }
 
     /// Takes the bank's verdicts, and says where each one's payment stands. One that means no single payment has no id.
@@ -188,7 +224,10 @@ public final class Exchange {
                 case Note.Notice notice -> notices.arrived(line, notice);
                 case Note.Noted noted -> courier.noted(line, noted);
                 case Note.Copy copy -> courier.copy(line, copy);
-                case Note.Copied copied -> courier.copied(line.bank(), copied);
+                case Note.Copied copied -> {
+                    if (!twins.takesAsCall(line, copied)) courier.copied(line.bank(), copied);
+                }
+                case Note.Mirrored word -> twins.read(line, word);
             }
         } catch (RuntimeException e) {
             // If the index has failed, the next page of the feed finds that too.

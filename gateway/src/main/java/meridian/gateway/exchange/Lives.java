@@ -13,6 +13,7 @@ import meridian.gateway.store.Seen;
 import meridian.gateway.store.StoredCredits;
 import meridian.gateway.store.StoredSpool;
 import meridian.protocol.message.PostMessage;
+import meridian.protocol.port.GuardedLoop;
 import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -43,14 +44,17 @@ public final class Lives {
 
     private final Gateway gateway;
     private final Ground ground;
+    private final Duration horizon;
     private volatile @Nullable Life life;
     private boolean isClosed;
     /// By the bank itself.
     private volatile boolean isUsed;
 
-    public Lives(Gateway gateway, Ground ground) {
+    /// @param horizon for how long the store keeps a credit at least
+    public Lives(Gateway gateway, Ground ground, Duration horizon) {
         this.gateway = gateway;
         this.ground = ground;
+        this.horizon = horizon;
     }
 
     /// Call it once at the start. It costs nothing until a knock comes.
@@ -86,7 +90,7 @@ public final class Lives {
         Life last = life;
         return last == null
                 ? CompletableFuture.allOf()
-                : CompletableFuture.runAsync(last::end, last.thread::post).thenCompose(_ -> last.saved);
+                : CompletableFuture.runAsync(last::end, ground.thread()::post).thenCompose(_ -> last.saved);
     }
 
     private Life living() {
@@ -104,10 +108,9 @@ public final class Lives {
     }
 
     /// One exchange's share of a thread.
-    private final class Life implements Loop {
+    private final class Life extends GuardedLoop {
         final Gateway view = gateway.untilRestart();
-        final Loop thread = ground.thread();
-        final StoredCredits credits = new StoredCredits(view, ground.reader(), ground.spool(), this::fail);
+        final StoredCredits credits = new StoredCredits(view, ground.reader(), ground.spool(), horizon, this::fail);
         final Shards shards = new Shards(
                 ground.shardThreads().stream().<Loop>map(OnShard::new).toList());
         final Exchange exchange = ground.exchange(view, this, shards, credits);
@@ -118,27 +121,12 @@ public final class Lives {
 
         CompletableFuture<?> saved = CompletableFuture.allOf();
 
-        @Override
-        public void post(Runnable task) {
-            thread.post(() -> run(task));
+        Life() {
+            super(ground.thread());
         }
 
         @Override
-        public void after(long delayNanos, Runnable task) {
-            thread.after(delayNanos, () -> run(task));
-        }
-
-        @Override
-        public long nanoTime() {
-            return thread.nanoTime();
-        }
-
-        @Override
-        public long wallMillis() {
-            return thread.wallMillis();
-        }
-
-        private void run(Runnable task) {
+        protected void run(Runnable task) {
             if (hasEnded) return;
             try {
                 if (view.isOutdated()) {
@@ -149,40 +137,19 @@ public final class Lives {
                 }
             } catch (RuntimeException e) {
                 ground.failed(e);
-                thread.after(PAUSE_AFTER_FAILURE, Lives.this::wake);
+                shared.after(PAUSE_AFTER_FAILURE, Lives.this::wake);
                 end();
             }
         }
 
         /// The life's share of a shard's thread. Only the hub ends a life, so it tells the hub.
-        private final class OnShard implements Loop {
-            private final Loop shared;
-
+        private final class OnShard extends GuardedLoop {
             OnShard(Loop shared) {
-                this.shared = shared;
+                super(shared);
             }
 
             @Override
-            public void post(Runnable task) {
-                shared.post(() -> runIfAlive(task));
-            }
-
-            @Override
-            public void after(long delayNanos, Runnable task) {
-                shared.after(delayNanos, () -> runIfAlive(task));
-            }
-
-            @Override
-            public long nanoTime() {
-                return shared.nanoTime();
-            }
-
-            @Override
-            public long wallMillis() {
-                return shared.wallMillis();
-            }
-
-            private void runIfAlive(Runnable task) {
+            protected void run(Runnable task) {
                 if (hasEnded || isFailing) return;
                 try {
                     if (view.isOutdated()) Life.this.post(() -> {});

@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import meridian.gateway.iso.Ids;
 import meridian.gateway.iso.LedgerCalls;
@@ -64,8 +64,8 @@ record ClaimRow(Return.Credit original, Return sent, long amount) {
     private Standing behind(List<Claim> earlier, Operation.@Nullable Cancel toClaim, FactSheet sheet) {
         List<Optional<Stored>> outcomes =
                 sheet.each(earlier, claim -> sheet.get(new Wanted.UnderOwnId(claim.id, LedgerCalls.ANY_HEIGHT)));
-        Set<Integer> marksOfTwins = sent.marksOfTwins();
-        Predicate<Claim> isTwin = claim -> marksOfTwins.contains(claim.mark) && claim.amount == amount;
+        IntPredicate marksOfTwins = sent.marksOfTwins();
+        Predicate<Claim> isTwin = claim -> marksOfTwins.test(claim.mark) && claim.amount == amount;
         var unsettled = new ArrayList<Claim>();
         var counted = new HashSet<UUID>();
         long left = original.amount();

@@ -4,11 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import meridian.client.Feed;
 import meridian.client.LedgerFacts;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
@@ -19,8 +17,8 @@ import meridian.gateway.iso.Original;
 import meridian.gateway.store.CreditIndex;
 import meridian.gateway.store.CreditQuery;
 import meridian.gateway.store.CreditsFound;
+import meridian.gateway.store.FeedRecall;
 import meridian.protocol.port.Loop;
-import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.Receipt;
 
 /// Fetches what a [FactSheet] lacks. It is called on the bank's hub, and a future fails as a [Gateway]'s read does.
@@ -33,7 +31,7 @@ record FactFinder(Gateway gateway, Loop hub, CreditIndex credits, OpenOffers off
             case Wanted.NewestHeight _ ->
                 gateway.withOwnFloor().facts(0, timeout).thenApply(LedgerFacts::height);
             case Wanted.InStore keys -> inStore(keys, timeout);
-            case Wanted.EntryAt(Original.Place place) -> entryAt(place, timeout);
+            case Wanted.EntryAt(Original.Place place) -> new FeedRecall(gateway).at(place, timeout);
             case Wanted.OperationAt(Original.Place place) ->
                 gateway.receiptAt(place.height(), place.index(), timeout).thenApply(Receipt::operation);
             case Wanted.UnderOwnId(UUID id, long minHeight) ->
@@ -42,6 +40,7 @@ record FactFinder(Gateway gateway, Loop hub, CreditIndex credits, OpenOffers off
             case Wanted.OnOffer(UUID id, boolean waits) ->
                 CompletableFuture.supplyAsync(
                         () -> onOffer(id), task -> hub.after(waits ? offers.arrivalNanos() : 0, task));
+            case Wanted.InQueue(UUID id) -> offers.queuedUnder(id);
             case Wanted.HasRoom(int bank) -> completedFuture(courier.hasRoomFor(bank));
         };
         return (CompletableFuture<T>) fact;
@@ -61,15 +60,6 @@ record FactFinder(Gateway gateway, Loop hub, CreditIndex credits, OpenOffers off
                 found.completeExceptionally(new UnavailableException("the gateway is behind the bank's feed"));
         });
         return found;
-    }
-
-    private CompletableFuture<Optional<UUID>> entryAt(Original.Place place, Duration timeout) {
-        return gateway.post()
-                .feed(place.height(), Feed.PRESENT, timeout)
-                .thenApply(page -> page.proven().entries(0).stream()
-                        .filter(entry -> entry.height() == place.height() && entry.index() == place.index())
-                        .map(FeedEntry::id)
-                        .findFirst());
     }
 
     private List<Leg> onOffer(UUID id) {

@@ -10,12 +10,14 @@ import java.util.SequencedSet;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import meridian.gateway.store.CreditFloor;
+import meridian.gateway.store.CreditsFound;
+
 /// The facts that one return or status request has gathered.
 ///
 /// Its rules are plain functions of a sheet. Where one reads a fact that is missing, it stops, and is run again from
 /// its start once that has come: see [Research]. So such a function must change nothing. One thread uses a sheet at a
 /// time.
-
 final class FactSheet {
     /// Stops a rule that lacks a fact.
     private static final class Missing extends RuntimeException {
@@ -52,6 +54,16 @@ final class FactSheet {
         if (fact != null) return (T) fact;
         missing.add(wanted);
         throw new Missing();
+    }
+
+    /// What any of the store's answers may lack. A rule that runs to its end has had them all.
+    CreditFloor floor() {
+        CreditFloor floor = CreditFloor.NONE;
+        for (Object fact : facts.values()) {
+            if (fact instanceof CreditsFound found)
+                floor = floor.and(found.seen().floor());
+        }
+        return floor;
     }
 
     /// Applies a rule to each, so that all which they lack is fetched at once.

@@ -37,17 +37,18 @@ public final class Followups {
     public Followups(
             Gateway gateway,
             Loop hub,
-            SaltKeys keys,
+            BankPayer.Means shared,
             CreditIndex credits,
             OpenOffers offers,
             BankPayer payer,
             Courier courier) {
         this.gateway = gateway;
         this.hub = hub;
-        this.keys = keys;
+        keys = shared.keys();
         var finder = new FactFinder(gateway, hub, credits, offers, courier);
         research = new Research(hub, finder);
-        means = new ReturnsCall.Means(gateway, hub, research, finder, payer, courier);
+        means = new ReturnsCall.Means(
+                gateway, hub, research, finder, payer, courier, keys, shared.finals(), shared.log());
     }
 
     /// Pays returns, unasked. Each rests on a credit in the bank's proven feed, and is told of once it is paid.

@@ -79,8 +79,11 @@ record Leg(
     }
 
     static Leg ofOpenOffer(int payer, UUID id, int payee, long amount) {
-        return new Leg(
-                payer, id, payee, amount, null, null, Verdict.pending(StatusRequest.NOT_SETTLED), NOWHERE, true, null);
+        return pending(payer, id, payee, amount, StatusRequest.NOT_SETTLED);
+    }
+
+    static Leg pending(int payer, UUID id, int payee, long amount, String reason) {
+        return new Leg(payer, id, payee, amount, null, null, Verdict.pending(reason), NOWHERE, true, null);
     }
 
     /// Of an id of this bank that is behind its horizon.

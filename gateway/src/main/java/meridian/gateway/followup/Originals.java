@@ -3,6 +3,7 @@ package meridian.gateway.followup;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -16,6 +17,8 @@ import meridian.gateway.iso.Seal;
 import meridian.gateway.store.CreditIndex;
 import meridian.gateway.store.CreditsFound;
 import meridian.gateway.store.Fate;
+import meridian.gateway.store.FeedRecall.Recalled;
+import meridian.gateway.store.GistKey;
 import meridian.protocol.agent.AgentView;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.genesis.Genesis;
@@ -45,7 +48,7 @@ record Originals(FactSheet sheet, int bank, Genesis genesis, AgentView view) {
     List<Leg> creditsOf(Original quoted) {
         return legsOf(
                 quoted,
-                (ids, isTxId) -> inFeed(ids, isTxId).stream()
+                (ids, isTxId) -> inFeed(quoted, ids, isTxId).stream()
                         .filter(leg -> leg.isPaid() && leg.payee() == bank)
                         .toList());
     }
@@ -136,25 +139,50 @@ record Originals(FactSheet sheet, int bank, Genesis genesis, AgentView view) {
     }
 
     Kept recordOf(Leg credit) {
-        Fate fate = atNewest(List.of(credit.id()), List.of()).fatesOf(credit.id()).stream()
+        List<Fate> stored = atNewest(List.of(credit.id()), List.of()).fatesOf(credit.id());
+        Fate fate = Stream.concat(forgottenAt(credit.place()).map(Recalled::credit).stream(), stored.stream())
                 .filter(each -> each.isCredit() && each.payer() == credit.payer())
                 .findFirst()
                 .orElseThrow(() -> new UnavailableException("the gateway is behind the bank's feed"));
-        CreditsFound kept = sheet.get(new Wanted.InStore(0, List.of(), List.of(), List.of(), List.of(fate.ref())));
+        CreditsFound kept =
+                sheet.get(new Wanted.InStore(0, List.of(), List.of(), List.of(), List.of(GistKey.of(fate))));
         return new Kept(
                 fate.seal(),
                 fate.isSealed() && Seal.isAccepted(fate.seal()),
-                kept.gists().get(fate.ref()));
+                kept.gists().get(GistKey.of(fate)));
     }
 
-    /// What the bank has been paid or offered under these ids, and what has their short name in either direction.
-    List<Leg> inFeed(List<UUID> ids, boolean isTxId) {
+    /// What the bank has been paid or offered under these ids, and what has their short name in either direction. Of
+    /// what the store has forgotten, it gives only the entry at the place that is quoted.
+    List<Leg> inFeed(Original quoted, List<UUID> ids, boolean isTxId) {
         List<Long> names = isTxId ? List.of(Seal.shortName(ids.getFirst())) : List.of();
         CreditsFound found = atNewest(ids, names);
+        Optional<Recalled> old = quoted.placeInLedger().flatMap(this::forgottenAt);
+        Stream<Fate> byPlace = Stream.concat(
+                old.filter(entry -> ids.contains(entry.id())).map(Recalled::credit).stream(),
+                old.filter(entry -> entry.name().stream().anyMatch(names::contains)).map(Recalled::named).stream());
+        Stream<Fate> byId = ids.stream().flatMap(id -> found.fatesOf(id).stream());
         return Stream.concat(
-                        ids.stream().flatMap(id -> found.fatesOf(id).stream()).map(fate -> Leg.of(fate, bank)),
+                        Stream.concat(byPlace, byId).map(fate -> Leg.of(fate, bank)),
                         names.stream().flatMap(name -> aliased(found.fatesNamed(name))))
                 .toList();
+    }
+
+    private Optional<Recalled> forgottenAt(Original.Place place) {
+        return sheet.floor().hides(place.height()) ? sheet.get(new Wanted.EntryAt(place)) : Optional.empty();
+    }
+
+    /// Whether it gives no place, and a date by which the store may have forgotten its payment. Whatever the store has
+    /// under its names may then be a copy. Ask only once its legs are found.
+    boolean isBeyondHorizon(Original quoted) {
+        return quoted.placeInLedger().isEmpty() && sheet.floor().mayHideDay(quoted.date());
+    }
+
+    /// Whether no forgotten payment can be the one that it means. Likewise.
+    boolean isSureToBeFound(Original quoted) {
+        boolean hasOnlyAPlace =
+                quoted.id() == null && quoted.derivedIds(genesis.roster()).isEmpty();
+        return hasOnlyAPlace || sheet.floor().covers(quoted.date());
     }
 
     /// The same by one id, as far as the store has read at this moment.
@@ -194,7 +222,7 @@ record Originals(FactSheet sheet, int bank, Genesis genesis, AgentView view) {
     private List<Leg> at(Original.Place place, Source source) {
         if (place.height() > newest()) return List.of();
         return sheet.get(new Wanted.EntryAt(place)).stream()
-                .flatMap(id -> source.under(List.of(id), false).stream())
+                .flatMap(entry -> source.under(List.of(entry.id()), false).stream())
                 .filter(leg -> leg.place().equals(place))
                 .toList();
     }

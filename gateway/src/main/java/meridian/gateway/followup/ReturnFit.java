@@ -16,6 +16,7 @@ import meridian.gateway.iso.Original;
 import meridian.gateway.iso.Return;
 import meridian.gateway.iso.Stored;
 import meridian.gateway.iso.Translator;
+import meridian.protocol.operation.Operation;
 import org.jspecify.annotations.Nullable;
 
 /// Finds the credit that a return means, and whatever stops it short of its claim. It is a rule of a [FactSheet], and
@@ -26,6 +27,9 @@ final class ReturnFit {
     /// Its text gives another id than its payment does, and that first gets a pointer. So no copy goes elsewhere,
     /// whatever is credited later.
     record NeedsPointer(UUID from, UUID to) implements Finding {}
+
+    /// It is paid, its message is not safe, and its payment is forgotten.
+    record Untold(UUID id) implements Finding {}
 
     /// @param sent with the id that its payment gives it
     /// @param credit null unless exactly one fits
@@ -65,9 +69,19 @@ final class ReturnFit {
         List<List<Leg>> found =
                 sheet.both(() -> originals.creditsOf(quoted), () -> originals.creditsInOtherZones(quoted));
         credits = found.getFirst().isEmpty() ? found.getLast() : found.getFirst();
+        if (originals.isBeyondHorizon(quoted))
+            credits = credits.stream()
+                    .map(each -> each.inDoubt(Obstacle.BEYOND_HORIZON))
+                    .toList();
         List<UUID> ofOtherDays = idsFor(found.getLast());
         lookUpOffers();
         boolean isUsed = followItsId();
+        if (original == null && !originals.isSureToBeFound(quoted)) {
+            Stored paid = paidBefore();
+            // Its message can go out again only with its payment's id.
+            if (paid != null && original == null && !sheet.get(new Wanted.IsKept(paid.id())))
+                return new Untold(paid.id());
+        }
         if (!isUsed) {
             boolean isRejected = credits.stream().map(this::obstacleTo).allMatch(why -> why != null && why.canReject());
             List<UUID> ids = idsFor(isRejected ? credits : fitting());
@@ -117,6 +131,22 @@ final class ReturnFit {
         return followItsId();
     }
 
+    /// The transfer under its id or its pointer, if that has applied. It takes its payment's id from its text, if that
+    /// gives the transfer's.
+    private @Nullable Stored paidBefore() {
+        Stored used = sheet.get(new Wanted.UnderOwnId(sent.id(), LedgerCalls.NEWEST))
+                .flatMap(own -> own.pointsTo() == null
+                        ? Optional.of(own)
+                        : sheet.get(new Wanted.UnderOwnId(requireNonNull(own.pointsTo()), LedgerCalls.NEWEST)))
+                .orElse(null);
+        if (used == null || !used.outcome().isApplied() || !(used.operation() instanceof Operation.Transfer))
+            return null;
+        for (UUID payment : sent.original().ids(originals.genesis().roster())) {
+            if (sent.of(payment).id().equals(used.id())) original = payment;
+        }
+        return used;
+    }
+
     private List<UUID> idsFor(List<Leg> payments) {
         return payments.stream().map(each -> sent.of(each.id()).id()).distinct().toList();
     }
@@ -132,9 +162,20 @@ final class ReturnFit {
         if (paid.doubt() != null) return paid.doubt();
         Originals.Kept kept = offers.get(paid);
         Obstacle why = sent.obstacleTo(paid.credit(), kept == null ? null : kept.offer(), translator);
+        boolean isOfAnother = why == null
+                ? Translator.amountOf(sent.transaction(), originals.genesis()) > paid.amount()
+                : why.canReject();
+        if (isOfAnother && mayBeOfAForgottenOne()) return Obstacle.BEYOND_HORIZON;
         // The gateway that had the offer may pay it.
         boolean lacksOffer = kept != null && kept.wasOffered() && kept.offer() == null;
         return lacksOffer && why != null && why.canReject() ? Obstacle.CONFLICTING_IDENTIFIERS : why;
+    }
+
+    /// If so, what was found may be a later copy, and must not get it rejected.
+    private boolean mayBeOfAForgottenOne() {
+        Original quoted = sent.original();
+        return !originals.isSureToBeFound(quoted)
+                && credits.stream().noneMatch(each -> quoted.placeInLedger().equals(Optional.of(each.place())));
     }
 
     /// Null only if exactly one fits.
@@ -146,7 +187,7 @@ final class ReturnFit {
         return credits.stream()
                 .map(each -> requireNonNull(obstacleTo(each)))
                 .min(Comparator.comparing(Obstacle::canReject).thenComparing(Obstacle.NOT_THE_PAYING_BANK::equals))
-                .orElse(Obstacle.NOT_CREDITED);
+                .orElse(mayBeOfAForgottenOne() ? Obstacle.BEYOND_HORIZON : Obstacle.NOT_CREDITED);
     }
 
     /// What keeps a new return from claiming the one credit that fits it.

@@ -102,6 +102,8 @@ record ReturnMachine(String bank, Return text, long amount) {
                         : new Step(new Finding(), new Find());
             case Found(ReturnFit.NeedsPointer(UUID from, UUID to)) ->
                 unlessLate(state, new Write(Stored.pointer(from, to)), now);
+            case Found(ReturnFit.Untold(UUID id)) ->
+                finish(Settlement.uncertified(id, Status.PENDING, Settlement.NOT_SAVED));
             case Found(Fitted fit) ->
                 fit.needsClaim() ? new Step(new Claiming(fit, null), rank(fit)) : settle(fit, fit.obstacle());
             case Ranked(ClaimRow.Standing standing) -> ranked((Claiming) state, standing, now);

@@ -13,12 +13,18 @@ import java.util.function.Supplier;
 import meridian.client.core.Gateway;
 import meridian.gateway.courier.Courier;
 import meridian.gateway.followup.ReturnMachine.Event;
+import meridian.gateway.iso.FinalAnswers;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.LedgerCalls;
+import meridian.gateway.iso.Recollection;
 import meridian.gateway.iso.Return;
+import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Translator;
+import meridian.gateway.limit.Debit;
+import meridian.gateway.limit.Spender;
 import meridian.gateway.payer.BankPayer;
+import meridian.gateway.record.PaymentLog;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
@@ -32,13 +38,25 @@ final class ReturnsCall {
     private static final Duration AFTERWARDS = Duration.ofSeconds(20);
 
     /// What all of a bank's calls use.
-    record Means(Gateway gateway, Loop hub, Research research, FactFinder finder, BankPayer payer, Courier courier) {}
+    record Means(
+            Gateway gateway,
+            Loop hub,
+            Research research,
+            FactFinder finder,
+            BankPayer payer,
+            Courier courier,
+            SaltKeys keys,
+            FinalAnswers finals,
+            PaymentLog log) {}
 
     private final class Part {
         final ReturnMachine machine;
         final byte[] cutting;
         final FactSheet sheet = new FactSheet();
         ReturnMachine.State state = new ReturnMachine.Queued();
+
+        /// By its token's limits.
+        boolean isAdmitted;
 
         /// The next return of the same payment, until it has begun.
         @Nullable
@@ -57,6 +75,7 @@ final class ReturnsCall {
     private final Gateway gateway;
     private final Translator translator;
     private final BankPayer.Caller caller;
+    private final Recollection finals;
     private final long endNanos;
     private final List<Part> parts = new ArrayList<>();
     private final List<Part> firsts = new ArrayList<>();
@@ -71,6 +90,7 @@ final class ReturnsCall {
         this.translator = translator;
         this.caller = caller;
         gateway = means.gateway;
+        finals = means.finals.at(gateway, means.keys, caller.await());
         endNanos = means.hub.nanoTime() + caller.timeout().plus(AFTERWARDS).toNanos();
         var last = new HashMap<List<UUID>, Part>();
         for (int i = 0; i < returns.size(); i++) {
@@ -121,7 +141,7 @@ final class ReturnsCall {
                 var originals = new Originals(part.sheet, gateway.bank(), gateway.genesis(), gateway.agents());
                 research(part, _ -> ReturnFit.of(text, originals, translator), ReturnMachine.Found::new);
             }
-            case ReturnMachine.Rank(ClaimRow row) -> research(part, row::standing, ReturnMachine.Ranked::new);
+            case ReturnMachine.Rank(ClaimRow row) -> rank(part, row);
             case ReturnMachine.Write(Operation.Cancel cancel) -> {
                 part.sheet.forgetUnusedIds();
                 await(
@@ -146,6 +166,8 @@ final class ReturnsCall {
                         isKept -> send(part, new ReturnMachine.Told(isKept)));
             case ReturnMachine.Nothing _ -> {}
             case ReturnMachine.Finish _ -> {
+                // For the next resend, if this call has been answered.
+                var _ = answerOf(part);
                 if (--open > 0) return;
                 release.run();
                 answerNow();
@@ -155,11 +177,39 @@ final class ReturnsCall {
         }
     }
 
+    /// A claim holds up other returns, so none is made for a return that its token may not pay.
+    private void rank(Part part, ClaimRow row) {
+        Spender spender = caller.spender();
+        if (spender == null || part.isAdmitted) {
+            research(part, row::standing, ReturnMachine.Ranked::new);
+            return;
+        }
+        var debit = new Debit(row.sent().id(), row.original().to(), row.amount());
+        await(part, () -> spender.admit(List.of(debit), true, timeLeft()), refusals -> {
+            part.isAdmitted = refusals.isEmpty();
+            return part.isAdmitted
+                    ? new ReturnMachine.GoOn()
+                    : new ReturnMachine.Ranked(new ClaimRow.Denied(requireNonNull(refusals.get(0))));
+        });
+    }
+
     private CompletableFuture<Settlement> pay(Part part, Instruction instruction, @Nullable UUID original) {
-        return means.payer.payReturn(
-                instruction,
-                (transfer, seal, goOn) -> means.courier.save(transfer, seal, original, part.cutting, goOn),
-                new BankPayer.Caller(caller.await(), timeLeft(), caller.executor()));
+        return means.payer
+                .payReturn(
+                        instruction,
+                        (transfer, seal, goOn) -> means.courier.save(transfer, seal, original, part.cutting, goOn),
+                        new BankPayer.Caller(caller.await(), timeLeft(), caller.executor(), caller.spender()))
+                .thenApply(settled -> {
+                    means.log.returned(
+                            gateway,
+                            means.keys,
+                            part.machine.text(),
+                            part.cutting,
+                            instruction.payeeBank(),
+                            original,
+                            settled);
+                    return settled;
+                });
     }
 
     private <T> void research(Part part, Function<FactSheet, T> rule, Function<T, Event> event) {
@@ -197,8 +247,11 @@ final class ReturnsCall {
 
     private void answerNow() {
         if (answer.isDone()) return;
-        answer.complete(
-                parts.stream().map(part -> part.machine.answerIn(part.state)).toList());
+        answer.complete(parts.stream().map(this::answerOf).toList());
+    }
+
+    private Settlement answerOf(Part part) {
+        return finals.keep(part.machine.text(), part.machine.answerIn(part.state));
     }
 
     private Duration timeLeft() {

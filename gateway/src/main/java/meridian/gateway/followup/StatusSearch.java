@@ -70,7 +70,9 @@ final class StatusSearch {
     private List<Leg> settledUnder(List<UUID> ids, boolean isTxId) {
         List<List<Leg>> both = sheet.both(
                 () -> ownUnder(ids),
-                () -> sides.mayBeOthers() || isTxId ? withOwnLookedUp(originals.inFeed(ids, isTxId)) : List.of());
+                () -> sides.mayBeOthers() || isTxId
+                        ? withOwnLookedUp(originals.inFeed(subject, ids, isTxId))
+                        : List.of());
         return between(both.stream().flatMap(List::stream));
     }
 
@@ -121,9 +123,17 @@ final class StatusSearch {
         boolean isInDoubt =
                 sides.mayBeOthers() && settled.size() == 1 && settled.getFirst().payee() < 0;
         List<Leg> open = sheet.get(new Wanted.OnOffer(id, isInDoubt));
+        boolean mayWait = sides.mayBeOwn() && settled.stream().noneMatch(leg -> leg.payer() == bank);
+        List<Leg> queued = mayWait ? queuedUnder(id) : List.of();
         // One may have ended meanwhile.
         List<Leg> ended = sides.mayBeOthers() ? withOwnLookedUp(originals.inFeedSoFar(id)) : List.of();
-        return between(Stream.of(settled, open, ended).flatMap(List::stream));
+        return between(Stream.of(settled, queued, open, ended).flatMap(List::stream));
+    }
+
+    private List<Leg> queuedUnder(UUID own) {
+        return sheet.get(new Wanted.InQueue(own)).stream()
+                .map(each -> Leg.pending(bank, own, each.payee(), each.amount(), each.reason()))
+                .toList();
     }
 
     /// Those that are between the request's banks, in its direction.
@@ -182,6 +192,7 @@ final class StatusSearch {
         boolean isCut = legs.stream().anyMatch(each -> each.doubt() == Obstacle.AMBIGUOUS_ORIGINAL);
         if (fitting.size() > 1 || mayMeanCover || isCut)
             return request.pending(id, Obstacle.AMBIGUOUS_ORIGINAL.label());
+        if (mayLackOthers(leg)) return request.pending(id, Obstacle.BEYOND_HORIZON.label());
         if (sides.isAgainst(leg.payer() == bank) && subject.placeInLedger().isEmpty())
             return request.pending(id, OTHER_DIRECTION);
         Verdict verdict = leg.verdict();
@@ -193,6 +204,15 @@ final class StatusSearch {
                 Verdict.pending(REJECTED_WITHOUT_UETR),
                 leg.place(),
                 "with no UETR it was rejected with " + verdict.code() + ", but a copy with a UETR can be paid");
+    }
+
+    /// Whether the store may have forgotten another leg that the request means, or a copy that has paid.
+    private boolean mayLackOthers(Leg leg) {
+        long height = leg.place().height();
+        if (!originals.isBeyondHorizon(subject)
+                && (height == 0 || !sheet.floor().hides(height))) return false;
+        boolean isSingledOut = subject.placeInLedger().isPresent() || (subject.id() != null && !sides.mayBeOthers());
+        return !isSingledOut || (!leg.isPaid() && subject.hasTxId());
     }
 
     private String warningOfCover(List<Leg> found) {

@@ -35,10 +35,16 @@ record Statuses(StatusRequest request, Originals originals, Translator translato
             return Optional.ofNullable(subject)
                     .flatMap(given -> about(given, sides))
                     .or(() -> request.isAbout(Kind.RETURN) ? aboutWhatItQuotes(sides) : Optional.empty())
-                    .orElseGet(() -> request.pending(id, request.whyUnsettled()));
+                    .orElseGet(() -> request.pending(id, whyNotFound()));
         } catch (CompletionException failure) {
             return request.pending(id, LedgerCalls.whyStillOpen(failure).orElseThrow(() -> failure));
         }
+    }
+
+    private String whyNotFound() {
+        return !request.isAbout(Kind.RETURN) && originals.isBeyondHorizon(request.original())
+                ? Obstacle.BEYOND_HORIZON.label()
+                : request.whyUnsettled();
     }
 
     @Nullable

@@ -5,8 +5,9 @@ import java.util.Optional;
 import java.util.UUID;
 import meridian.gateway.iso.Original;
 import meridian.gateway.iso.Stored;
-import meridian.gateway.letter.Ticket;
 import meridian.gateway.store.CreditsFound;
+import meridian.gateway.store.FeedRecall;
+import meridian.gateway.store.GistKey;
 import meridian.protocol.operation.Operation;
 
 /// A fact that a [FactSheet] can lack. [FactFinder] fetches each.
@@ -17,11 +18,11 @@ sealed interface Wanted<T> {
     record NewestHeight() implements Wanted<Long> {}
 
     /// What the bank's store has under these keys, once it has read the feed through this height.
-    record InStore(long height, List<UUID> ids, List<Long> names, List<Long> ownNames, List<Ticket.Ref> offers)
+    record InStore(long height, List<UUID> ids, List<Long> names, List<Long> ownNames, List<GistKey> offers)
             implements Wanted<CreditsFound> {}
 
-    /// The id of the entry of this bank's feed at a place, if it has one there.
-    record EntryAt(Original.Place place) implements Wanted<Optional<UUID>> {}
+    /// The entry of this bank's feed at a place, if it has one there.
+    record EntryAt(Original.Place place) implements Wanted<Optional<FeedRecall.Recalled>> {}
 
     record OperationAt(Original.Place place) implements Wanted<Operation> {}
 
@@ -37,6 +38,9 @@ sealed interface Wanted<T> {
     ///
     /// @param waits whether an offer to another gateway of this bank first gets the time to come here too
     record OnOffer(UUID id, boolean waits) implements Wanted<List<Leg>> {}
+
+    /// What waits under this id in the bank's queue.
+    record InQueue(UUID id) implements Wanted<Optional<OpenOffers.Queued>> {}
 
     /// Whether the courier has room for one more message to that bank.
     record HasRoom(int bank) implements Wanted<Boolean> {}

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /// One message in a bank's inbox.
 public sealed interface Delivery {
+    /// Whether the record of payments has been given something with it that the feed cannot give again.
+    default boolean isForRecord() {
+        return !(this instanceof Ended ended && ended.fate().isCredit());
+    }
+
     /// A payment that waits for the bank's verdict.
     ///
     /// @param account that it would credit, or null if the verdict must name one

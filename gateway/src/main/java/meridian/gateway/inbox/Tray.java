@@ -23,7 +23,8 @@ import meridian.protocol.port.Loop;
 /// or
 /// a pacs.009 waits for its message. Whoever adds bounds what it adds. It belongs to the exchange's loop.
 public final class Tray {
-    /// Each page costs a call, and its verdicts another, so what arrives gathers for this long after one.
+    /// Each page costs a call, and its verdicts another, so what arrives gathers for this long after one, or in a
+    /// busy process until the next tick.
     private static final long GATHERING_NANOS = 5_000_000;
 
     private static final Duration OFFER_PAUSE = Duration.ofSeconds(1);
@@ -38,6 +39,9 @@ public final class Tray {
 
     /// Of a message that is not acknowledged, since its first page may have been lost.
     private static final int HANDINGS_BEFORE_CREDIT = 2;
+
+    /// While anything else is due, offers that may wait get one place in so many.
+    private static final int PLACES_FOR_ONE_THAT_WAITS = 10;
 
     private static final int MAX_PAGE_BYTES = 2 << 20;
     private static final int MAX_POLLS = 256;
@@ -68,6 +72,7 @@ public final class Tray {
         /// Runs when an offer is handed out, or anything else is acknowledged.
         final Runnable listener;
 
+        boolean mayWait;
         long dueNanos;
         int handings;
         /// How many polls had come when it was last handed out.
@@ -102,12 +107,14 @@ public final class Tray {
     private final Map<Ticket.Ref, Slot> messages = new HashMap<>();
 
     private final SequencedMap<Lane, SequencedSet<Slot>> due = new LinkedHashMap<>();
+    private final SequencedMap<Lane, SequencedSet<Slot>> dueButPatient = new LinkedHashMap<>();
     private final NavigableSet<Slot> resting =
             new TreeSet<>(Comparator.<Slot>comparingLong(slot -> slot.dueNanos).thenComparingLong(slot -> slot.number));
     private final ArrayDeque<Poll> polls = new ArrayDeque<>();
     private final SequencedMap<Long, List<Key>> pages = new LinkedHashMap<>();
     private long added;
     private long polled;
+    private long places;
     private long nextAck;
     private long nextPageNanos;
     private long polledUntilNanos;
@@ -121,7 +128,15 @@ public final class Tray {
     }
 
     public void add(Delivery.Offered offer, Runnable onHandedOut) {
-        add(new Slot(new Key(Pile.OFFERS, offer.ticket().ref()), offer.ticket().payer(), offer, onHandedOut));
+        add(offer, false, onHandedOut);
+    }
+
+    /// One that may wait comes behind instant ones.
+    public void add(Delivery.Offered offer, boolean mayWait, Runnable onHandedOut) {
+        var slot = new Slot(
+                new Key(Pile.OFFERS, offer.ticket().ref()), offer.ticket().payer(), offer, onHandedOut);
+        slot.mayWait = mayWait;
+        add(slot);
     }
 
     public void add(Ticket.Ref ref, Delivery.Told notice, Runnable onTaken) {
@@ -197,7 +212,7 @@ public final class Tray {
     }
 
     private void queue(Slot slot) {
-        due.computeIfAbsent(slot.lane(), _ -> new LinkedHashSet<>()).add(slot);
+        lanesFor(slot).computeIfAbsent(slot.lane(), _ -> new LinkedHashSet<>()).add(slot);
     }
 
     private void remove(Key key) {
@@ -210,12 +225,25 @@ public final class Tray {
 
     private void unqueue(Slot slot) {
         if (resting.remove(slot)) return;
-        due.computeIfPresent(slot.lane(), (_, lane) -> lane.remove(slot) && lane.isEmpty() ? null : lane);
+        lanesFor(slot).computeIfPresent(slot.lane(), (_, lane) -> lane.remove(slot) && lane.isEmpty() ? null : lane);
     }
 
     private boolean hasDue() {
         while (!resting.isEmpty() && resting.first().dueNanos <= now()) queue(resting.removeFirst());
-        return !due.isEmpty();
+        return !due.isEmpty() || !dueButPatient.isEmpty();
+    }
+
+    private SequencedMap<Lane, SequencedSet<Slot>> lanesFor(Slot slot) {
+        return slot.mayWait ? dueButPatient : due;
+    }
+
+    private Slot takeNext() {
+        boolean isPatients = due.isEmpty() || (!dueButPatient.isEmpty() && ++places % PLACES_FOR_ONE_THAT_WAITS == 0);
+        SequencedMap<Lane, SequencedSet<Slot>> lanes = isPatients ? dueButPatient : due;
+        Map.Entry<Lane, SequencedSet<Slot>> lane = lanes.pollFirstEntry();
+        Slot next = lane.getValue().removeFirst();
+        if (!lane.getValue().isEmpty()) lanes.put(lane.getKey(), lane.getValue());
+        return next;
     }
 
     private void planServing() {
@@ -238,12 +266,10 @@ public final class Tray {
     private void answer(Poll poll) {
         var handed = new ArrayList<Slot>();
         for (int bytes = 0; hasDue() && handed.size() < poll.limit && bytes < MAX_PAGE_BYTES; ) {
-            Map.Entry<Lane, SequencedSet<Slot>> lane = due.pollFirstEntry();
-            handed.add(lane.getValue().removeFirst());
-            if (!lane.getValue().isEmpty()) due.put(lane.getKey(), lane.getValue());
+            handed.add(takeNext());
             bytes += handed.getLast().bytes();
         }
-        handed.sort(Comparator.comparing(slot -> slot.key.pile));
+        handed.sort(Comparator.<Slot, Pile>comparing(slot -> slot.key.pile).thenComparing(slot -> slot.mayWait));
         var owed = new ArrayList<Key>();
         for (Slot slot : handed) {
             if (slot.key.pile == Pile.OFFERS) slot.listener.run();
@@ -252,12 +278,17 @@ public final class Tray {
             if (poll.number > slot.pollsBefore) rest(slot);
             else queue(slot);
         }
-        nextPageNanos = now() + (handed.isEmpty() || hasDue() ? 0 : GATHERING_NANOS);
+        nextPageNanos = now() + (handed.isEmpty() || hasDue() ? 0 : gatheringNanos());
         polledUntilNanos = now() + BETWEEN_POLLS.toNanos();
         long ack = nextAck++;
         if (!owed.isEmpty()) pages.put(ack, owed);
         if (pages.size() > PAGES_KEPT) pages.pollFirstEntry();
         poll.answer.complete(new Page(handed.stream().map(slot -> slot.delivery).toList(), ack));
+    }
+
+    private long gatheringNanos() {
+        long tickNanos = loop.busyTickNanos();
+        return tickNanos > 0 ? loop.untilTick(tickNanos) : GATHERING_NANOS;
     }
 
     private void rest(Slot slot) {

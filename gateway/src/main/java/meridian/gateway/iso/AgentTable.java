@@ -10,6 +10,7 @@ import meridian.gateway.iso.Agent.Member;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
 import meridian.protocol.agent.AgentRegister;
+import meridian.protocol.roster.Names;
 import org.jspecify.annotations.Nullable;
 
 /// Which bank each BIC and member id stands for, by the register, a roster and the rows. A bank is given by its index,
@@ -128,6 +129,19 @@ final class AgentTable {
             if (listed == bank) systems.add(system);
         });
         return systems;
+    }
+
+    /// Its only BIC, or else its only head office's. Empty if it has neither.
+    String bicOf(int bank) {
+        List<String> all = bicsOfBanks.getOrDefault(bank, Set.of()).stream()
+                .filter(bic -> Names.isBic(bic) && bankWithBic(bic) == bank)
+                .toList();
+        List<String> found = all.size() == 1
+                ? all
+                : all.stream()
+                        .filter(bic -> bic.equals(Identifiers.headOffice(bic)))
+                        .toList();
+        return found.size() == 1 ? found.getFirst() : "";
     }
 
     boolean isOnlyBic(int bank, String bic) {

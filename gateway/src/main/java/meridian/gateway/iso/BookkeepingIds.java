@@ -1,6 +1,7 @@
 package meridian.gateway.iso;
 
 import java.util.UUID;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 
 /// The ids of the cancels by which a bank's gateways tell each other, and their successors, what no disk may lose.
@@ -16,6 +17,11 @@ public final class BookkeepingIds {
     /// Is used once this payer's offer of this id is known to have ended unpaid.
     public static UUID ofRelease(int payer, UUID offered) {
         return Ids.derived(Sha256.of("released-offer/1", out -> out.u16(payer).text(offered.toString())));
+    }
+
+    /// Is used once the bank's queue may go on after the restart ceremony with this order.
+    public static UUID ofQueueRelease(Hash restart) {
+        return Ids.derived(Sha256.of("queue-release/1", restart));
     }
 
     /// Is used once the message of this transfer is safe.

@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
+import java.util.HexFormat;
 import java.util.UUID;
 import meridian.client.day.Day;
 import meridian.client.day.Statement;
@@ -40,9 +41,6 @@ public final class CamtReport implements Statement.Visitor {
         }
     }
 
-    private static final String[] ACCOUNT = {"Id", "Othr", "Id"};
-    private static final String[] DEBTOR = {"RltdPties", "DbtrAcct", "Id", "Othr", "Id"};
-    private static final String[] CREDITOR = {"RltdPties", "CdtrAcct", "Id", "Othr", "Id"};
     private static final String[] BALANCE_TYPE = {"Tp", "CdOrPrtry", "Cd"};
     private static final String[] BALANCE_DATE = {"Dt", "Dt"};
     private static final String[] BOOKING_DATE = {"BookgDt", "Dt"};
@@ -50,9 +48,7 @@ public final class CamtReport implements Statement.Visitor {
     private static final String[] BOOKING_TIME = {"BookgDt", "DtTm"};
     private static final String[] VALUE_TIME = {"ValDt", "DtTm"};
     private static final String[] STATUS = {"Sts", "Cd"};
-    private static final String[] CODE = {"BkTxCd", "Prtry", "Cd"};
-    private static final String ID_TYPE = "LedgerId";
-    private static final int MAX_ACCOUNT_LENGTH = 34;
+    private static final int DIGEST_LENGTH = 12;
     private static final int MAX_ID_LENGTH = 35;
 
     private final XmlOutput xml;
@@ -61,55 +57,83 @@ public final class CamtReport implements Statement.Visitor {
     private final Kind kind;
     private final Statement statement;
     private final String date;
+    private final CamtDetails details;
+    private final CamtTransaction transactions;
     private final Times times = new Times();
 
     private CamtReport(
-            XmlOutput xml, Kind kind, Statement statement, Spelling spelling, String currency, LocalDate date) {
+            XmlOutput xml,
+            Kind kind,
+            Statement statement,
+            CamtDetails details,
+            Spelling spelling,
+            String currency,
+            LocalDate date) {
         this.xml = xml;
         this.kind = kind;
         this.statement = statement;
+        this.details = details;
         this.spelling = spelling;
         this.currency = currency;
         this.date = date.toString();
+        transactions = new CamtTransaction(xml, spelling, details);
     }
 
-    /// The statement must have an account, since the schemas have no form for one without.
+    /// Writes only what the ledger has. The statement must have an account, since the schemas have no form for one
+    /// without.
     ///
     /// @param date the business day's, since the ledger only numbers its days
     public static void write(
             OutputStream out, Kind kind, Statement statement, Spelling spelling, String currency, LocalDate date)
             throws IOException {
+        try (var details = CamtDetails.of(statement, CamtDetails.Source.NONE)) {
+            write(out, kind, statement, details, spelling, currency, date);
+        }
+    }
+
+    /// The same with the details that were gathered for this statement.
+    public static void write(
+            OutputStream out,
+            Kind kind,
+            Statement statement,
+            CamtDetails details,
+            Spelling spelling,
+            String currency,
+            LocalDate date)
+            throws IOException {
         var xml = new XmlOutput(out, kind.type + ".001.08").open(kind.message);
-        var report = new CamtReport(xml, kind, statement, spelling, currency, date);
+        var report = new CamtReport(xml, kind, statement, details, spelling, currency, date);
         xml.open("GrpHdr")
-                .text("MsgId", report.idOf(statement.name()))
+                .text("MsgId", report.idOf(statement.name(), details.digest()))
                 .text("CreDtTm", Instant.now().truncatedTo(ChronoUnit.MILLIS).toString())
                 .close();
         statement.accept(report);
         xml.newLine().finish();
     }
 
-    /// The same for the same contents, and another for any other, so that a receiver can drop duplicates by it.
-    private String idOf(String name) {
-        String id = (kind == Kind.NOTIFICATION ? "N" : "") + name + "D" + date.replace("-", "");
-        String edition = statement.edition() == 0 ? "" : "R" + statement.edition();
-        int room = MAX_ID_LENGTH - edition.length();
-        if (id.length() <= room) return id + edition;
-        String digest = Ids.compact(UUID.nameUUIDFromBytes(id.getBytes(UTF_8)));
-        return digest.substring(0, Math.min(room, digest.length())) + edition;
+    /// The same for the same contents, and another for any other, so that a receiver can drop duplicates by it. What
+    /// comes before the `T` depends on no details.
+    private String idOf(String name, long digest) {
+        String start = (kind == Kind.NOTIFICATION ? "N" : "") + name + "D" + date.replace("-", "");
+        String end = "T" + HexFormat.of().toHexDigits(digest, DIGEST_LENGTH)
+                + (statement.edition() == 0 ? "" : "R" + statement.edition());
+        int room = MAX_ID_LENGTH - end.length();
+        if (start.length() <= room) return start + end;
+        return Ids.compact(UUID.nameUUIDFromBytes(start.getBytes(UTF_8))).substring(0, room) + end;
     }
 
     @Override
-    public void begin(AccountId account, long opening, long closing) {
+    public void begin(AccountId account, long opening, long closing) throws IOException {
         Day day = statement.day();
         boolean isWholeDay = kind == Kind.STATEMENT;
         String period = isWholeDay ? Long.toString(day.number()) : day.firstHeight() + "-" + day.lastHeight();
-        xml.newLine().open(kind.part).text("Id", idOf(period + "/" + account.bank() + "/" + account.number()));
+        CamtDetails.OfAccount its = details.nextAccount();
+        xml.newLine().open(kind.part);
+        xml.text("Id", idOf(period + "/" + account.bank() + "/" + account.number(), its.digest()));
         // It has no ElctrncSeqNb: an account is left out on a day without entries, and a gap means a lost statement.
-        xml.open("Acct")
-                .nested(ACCOUNT, identifier(account))
-                .text("Ccy", currency)
-                .close();
+        transactions.openAccount("Acct", account, its.iban(), currency);
+        transactions.writeBank("Svcr", account.bank());
+        xml.close();
         if (kind == Kind.NOTIFICATION) return;
         openBalance("OPBD", opening).nested(BALANCE_DATE, date).close();
         if (isWholeDay) openBalance("CLBD", closing).nested(BALANCE_DATE, date).close();
@@ -120,7 +144,7 @@ public final class CamtReport implements Statement.Visitor {
     }
 
     @Override
-    public void entry(FeedEntry entry) {
+    public void entry(FeedEntry entry) throws IOException {
         xml.newLine().open("Ntry").amount(currency, spelling.amount(entry.amount()));
         xml.text("CdtDbtInd", entry.payee() ? "CRDT" : "DBIT").nested(STATUS, "BOOK");
         String time = times.of(entry.timeMs());
@@ -128,20 +152,8 @@ public final class CamtReport implements Statement.Visitor {
         else xml.nested(BOOKING_TIME, time);
         if (!time.isEmpty()) xml.nested(VALUE_TIME, time);
         xml.text("AcctSvcrRef", Ids.position(entry.height(), entry.index()));
-        xml.nested(CODE, entry.event().name()).open("NtryDtls").open("TxDtls").open("Refs");
-        String uetr = Ids.uetr(entry.id());
-        // TxId would be taken for the sender's own, which the ledger never sees.
-        if (uetr.isEmpty())
-            xml.open("Prtry")
-                    .text("Tp", ID_TYPE)
-                    .text("Ref", Ids.compact(entry.id()))
-                    .close();
-        else xml.text("UETR", uetr);
+        transactions.write(entry, details.nextText());
         xml.close();
-        if (entry.event() != FeedEntry.Event.ISSUE && entry.event() != FeedEntry.Event.REDEEM) {
-            xml.nested(entry.payee() ? DEBTOR : CREDITOR, identifier(entry.counterparty()));
-        }
-        xml.text("AddtlTxInf", entry.reference().hex()).close().close().close();
     }
 
     @Override
@@ -152,11 +164,5 @@ public final class CamtReport implements Statement.Visitor {
     private XmlOutput openBalance(String type, long balance) {
         xml.open("Bal").nested(BALANCE_TYPE, type).amount(currency, spelling.amount(balance));
         return xml.text("CdtDbtInd", "CRDT");
-    }
-
-    /// Where a long name would not fit, the bank is given by its index.
-    private String identifier(AccountId account) {
-        String usual = spelling.account(account);
-        return usual.length() <= MAX_ACCOUNT_LENGTH ? usual : account.format("#" + account.bank());
     }
 }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /// ever, so any change here would turn resends into duplicates. So it hashes each name as it was written, and where
 /// [Versions] differ, once more for each of their eras.
 public final class Content {
-    private static final String PURPOSE = "pacs.008-content/1";
+    private static final byte[] PURPOSE = "pacs.008-content/1".getBytes(UTF_8);
 
     /// Starts each token. No version of XML allows it in a name or a text.
     private static final char MARK = '\0';
@@ -45,8 +45,11 @@ public final class Content {
 
     private static final Pattern SPACES = Pattern.compile("\\s+");
 
+    /// Each thread's own while nothing is being read, since making its digests costs as much as using them.
+    private static final ThreadLocal<@Nullable Content> SPARE = new ThreadLocal<>();
+
     private final MessageDigest digest = Sha256.newDigest();
-    private final ArrayDeque<String> parents = new ArrayDeque<>();
+    private final ArrayDeque<ElementName> parents = new ArrayDeque<>();
 
     /// That one, and then one for each era from the first token that differs between them.
     private final List<MessageDigest> digests = new ArrayList<>(List.of(digest));
@@ -55,11 +58,26 @@ public final class Content {
 
     private final Meaning.Reader meaning = new Meaning.Reader();
 
+    /// How many of the open elements are such.
+    private int envelopes;
+
+    private int supplements;
     private boolean isReshaped;
     private boolean isAmount;
 
-    Content() {
+    private Content() {
         tokens.add(PURPOSE);
+    }
+
+    static Content borrow() {
+        Content spare = SPARE.get();
+        SPARE.set(null);
+        return spare == null ? new Content() : spare;
+    }
+
+    /// Call it only once all that was added has been finished, and never after a failure.
+    void giveBack() {
+        SPARE.set(this);
     }
 
     /// @param inEras empty if all have the written one
@@ -110,23 +128,35 @@ public final class Content {
 
     Begun soFar() {
         tokens.flush();
-        return new Begun(digests.stream().map(Content::copyOf).toList());
+        return new Begun(
+                digests.size() == 1
+                        ? List.of(copyOf(digest))
+                        : digests.stream().map(Content::copyOf).toList());
     }
 
     /// The element at whose start the reader stands.
     void open(XMLStreamReader xml) {
-        String name = xml.getLocalName();
-        String parent = Objects.requireNonNullElse(parents.peek(), "");
-        boolean isOfAnotherSchema = parents.contains("Envlp");
+        ElementName name = ElementName.of(xml.getLocalName());
+        ElementName parent = Objects.requireNonNullElse(parents.peek(), ElementName.NONE);
+        isReshaped |= parent.reshapedChildren.contains(name.written);
+        Versions.Renaming renaming = Versions.renaming(parent, name.written);
+        meaning.open(
+                renaming == null ? name.opening : ElementName.openingOf(renaming.after()),
+                envelopes > 0 || name.isMarkOfRecast);
+        if (renaming == null) tokens.add(name.opening);
+        else token('<', name.written, era -> renaming.in(Versions.ERAS.get(era)));
         parents.push(name);
-        isReshaped |= Versions.isReshaped(parent, name);
-        Versions.Renaming renaming = Versions.renaming(parent, name);
-        String latest = renaming != null ? renaming.after() : name.equals("BIC") ? "BICFI" : name;
-        meaning.open(latest, isOfAnotherSchema || Recast.MARKS.contains(name));
-        if (renaming == null) token('<', latest);
-        else token('<', name, era -> renaming.in(Versions.ERAS.get(era)));
+        count(name, 1);
         isAmount = false;
-        if (xml.getAttributeCount() == 0) return;
+        if (xml.getAttributeCount() > 0) addAttributes(xml);
+    }
+
+    private void count(ElementName name, int change) {
+        if (name.isEnvelope) envelopes += change;
+        if (name.isSupplement) supplements += change;
+    }
+
+    private void addAttributes(XMLStreamReader xml) {
         var attributes = new TreeMap<String, String>();
         for (int i = 0; i < xml.getAttributeCount(); i++) {
             if (XMLConstants.W3C_XML_SCHEMA_INSTANCE_NS_URI.equals(xml.getAttributeNamespace(i))) continue;
@@ -140,24 +170,26 @@ public final class Content {
         isAmount = attributes.containsKey("Ccy");
     }
 
-    void text(String element, String written) {
+    /// Of the innermost open element.
+    void text(String written) {
         String text = normalised(written);
         if (text.isEmpty()) return;
+        ElementName element = parents.element();
         if (isAmount && text.length() <= MAX_AMOUNT_CHARS && MessageReader.isDecimal(text)) {
             text = new BigDecimal(text).stripTrailingZeros().toPlainString();
-        } else if (element.equals("UETR") || element.equals("IBAN")) {
+        } else if (element.isCompact) {
             text = text.replace(" ", "").toUpperCase(Locale.ROOT);
         }
         token('=', text);
-        Spelling spelling = Spelling.of(element, text);
-        boolean isOfAnotherSchema = spelling == null && !isAmount && parents.contains("SplmtryData");
+        Spelling spelling = Spelling.of(element.type, text);
+        boolean isOfAnotherSchema = spelling == null && !isAmount && supplements > 0;
         meaning.value(text, isOfAnotherSchema ? Spelling.ofUnknownType(text) : spelling);
     }
 
     void close() {
-        token('>', "");
+        tokens.begin('>');
         meaning.close();
-        parents.pop();
+        count(parents.pop(), -1);
         isAmount = false;
     }
 
@@ -173,42 +205,50 @@ public final class Content {
 
     /// Adds a note of contents, in hexadecimal with a space between two, and then `rest`.
     void note(List<Hashes> parts, String rest) {
-        Function<Function<Hashes, Hash>, String> text =
-                hash -> parts.stream().map(hash).map(Hash::toString).collect(joining(" ", "", rest));
-        isReshaped |= parts.stream().anyMatch(Hashes::isReshaped);
-        if (parts.stream().allMatch(part -> part.inEras.isEmpty())) token('#', text.apply(Hashes::written));
-        else token('#', text.apply(Hashes::written), era -> text.apply(part -> part.in(era)));
+        boolean differsInEras = false;
+        for (Hashes part : parts) {
+            isReshaped |= part.isReshaped;
+            differsInEras |= !part.inEras.isEmpty();
+        }
+        String written = noteOf(parts, Hashes::written, rest);
+        if (differsInEras) token('#', written, era -> noteOf(parts, part -> part.in(era), rest));
+        else token('#', written);
+    }
+
+    private static String noteOf(List<Hashes> parts, Function<Hashes, Hash> hash, String rest) {
+        if (parts.size() == 1) return hash.apply(parts.getFirst()).toString().concat(rest);
+        return parts.stream().map(hash).map(Hash::toString).collect(joining(" ", "", rest));
     }
 
     /// What [#finish] would give after this note, which is not added.
     Hashes finishedWith(String note) {
         tokens.flush();
         byte[] last = (MARK + "#" + normalised(note)).getBytes(UTF_8);
-        Function<MessageDigest, Hash> finished = each -> Hash.at(copyOf(each).digest(last), 0);
-        return new Hashes(finished.apply(digest), eras().stream().map(finished).toList(), isReshaped);
+        return hashesBy(each -> Hash.at(copyOf(each).digest(last), 0));
     }
 
     /// Of all that was added since the last call.
     Hashes finish() {
         tokens.flush();
-        List<MessageDigest> eras = eras();
-        List<Hash> inEras = eras.isEmpty()
-                ? List.of()
-                : eras.stream().map(era -> Hash.at(era.digest(), 0)).toList();
-        var hashes = new Hashes(Hash.at(digest.digest(), 0), inEras, isReshaped);
-        eras.clear();
+        Hashes hashes = hashesBy(Sha256::finish);
+        while (digests.size() > 1) digests.removeLast();
         tokens.add(PURPOSE);
         isReshaped = false;
         return hashes;
     }
 
+    private Hashes hashesBy(Function<MessageDigest, Hash> finished) {
+        List<Hash> inEras =
+                digests.size() == 1 ? List.of() : eras().stream().map(finished).toList();
+        return new Hashes(finished.apply(digest), inEras, isReshaped);
+    }
+
     private void token(char kind, String text) {
-        tokens.addAscii(MARK).addAscii(kind).add(text);
+        tokens.begin(kind).add(text);
     }
 
     private void token(char kind, String written, IntFunction<String> inEra) {
-        tokens.addAscii(MARK).addAscii(kind);
-        tokens.flush();
+        tokens.begin(kind).flush();
         while (digests.size() <= Versions.ERAS.size()) digests.add(copyOf(digest));
         List<MessageDigest> eras = eras();
         digest.update(written.getBytes(UTF_8));
@@ -233,7 +273,7 @@ public final class Content {
         char last = ' ';
         for (int i = 0; i < text.length(); i++) {
             char c = text.charAt(i);
-            if (c < ' ' || c > '~' || (c == ' ' && last == ' ')) {
+            if (!isPlain(c) || (c == ' ' && last == ' ')) {
                 requireShortRunsOfMarks(text);
                 requireLittleGrowth(text);
                 return evenlySpaced(Normalizer.normalize(text, Normalizer.Form.NFKC));
@@ -243,10 +283,26 @@ public final class Content {
         return text.strip();
     }
 
-    static String evenlySpaced(String text) {
+    /// In form NFKC, with its spaces as they are.
+    static String composed(String text) {
         for (int i = 0; i < text.length(); i++) {
-            if (text.charAt(i) < ' ' || text.startsWith("  ", i))
+            if (!isPlain(text.charAt(i))) return Normalizer.normalize(text, Normalizer.Form.NFKC);
+        }
+        return text;
+    }
+
+    /// Form NFKC changes no text that has only these. The second range has most of Europe's accented letters.
+    private static boolean isPlain(char c) {
+        return (c >= ' ' && c <= '~') || (c >= 'À' && c <= 'ı');
+    }
+
+    static String evenlySpaced(String text) {
+        char last = '\0';
+        for (int i = 0; i < text.length(); i++) {
+            char c = text.charAt(i);
+            if (c < ' ' || (c == ' ' && last == ' '))
                 return SPACES.matcher(text).replaceAll(" ").strip();
+            last = c;
         }
         return text.strip();
     }

@@ -70,6 +70,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
                 continue;
             }
             if (kin.needsItsDebtor() && !hasItsDebtor(paid, sent)) continue;
+            if (kin.needsAShortSeal() && hasALongSeal(paid)) continue;
             if (paid.timeMs() < kin.sinceMs() || !weighed.add(paid.id())) continue;
             answers.add(besideKin(
                     own,
@@ -146,7 +147,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
 
     private Decision decide(Instruction sent, UUID id) {
         Obstacle why = whyOnlyLooks(sent);
-        if (why == null && sent.identity().isFlagged() && !sent.identity().isNamed()) why = Obstacle.POSSIBLE_DUPLICATE;
+        if (why == null && cannotFindItsOriginal(sent.identity())) why = Obstacle.POSSIBLE_DUPLICATE;
         if (why != null) return new Decision.Wait(id, why);
         Hash content = sent.content();
         why = sent.twins().byId() ? Obstacle.IDENTIFIERS_NOT_UNIQUE : sent.obstacle();
@@ -154,6 +155,10 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
         return rejecting.rejects(why)
                 ? new Decision.Reject(Objects.requireNonNullElse(announcementId(sent), id), content, why)
                 : new Decision.Wait(id, why);
+    }
+
+    private static boolean cannotFindItsOriginal(Identity identity) {
+        return (identity.isFlagged() && !identity.isNamed()) || identity.lacksTheDayOfItsTxId();
     }
 
     /// Null if this bank alone settles it, and no earlier release can have paid it in a way that it would miss.
@@ -166,6 +171,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
     private @Nullable Obstacle whyNotPayer(Identity identity) {
         int payer = payers.bankOf(identity);
         if (payer != bank) return payer < 0 ? Obstacle.AGENT_NOT_REGISTERED : Obstacle.OTHER_PAYER;
+        if (!payers.agreeOnBothDays(identity)) return Obstacle.OTHER_PAYER;
         return payers.isDue(identity) ? null : Obstacle.NOT_YET_DUE;
     }
 
@@ -222,6 +228,11 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
     private static boolean hasItsDebtor(Stored paid, Instruction sent) {
         return paid.operation() instanceof Operation.Transfer transfer
                 && (sent.from() == null || transfer.from().equals(sent.from()));
+    }
+
+    private static boolean hasALongSeal(Stored paid) {
+        return paid.operation() instanceof Operation.Transfer transfer
+                && transfer.reference().isLongSeal();
     }
 
     private static UUID followed(UUID id, Map<UUID, Stored> stored) {

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.UUID;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.CopyCheck;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
+import org.jspecify.annotations.Nullable;
 
 /// What a bank does about one transaction: see [Decider].
 public sealed interface Decision {
@@ -44,10 +46,29 @@ public sealed interface Decision {
     }
 
     /// The payee's bank has named the account, and the ledger time by which it is to be paid.
-    record Accepted(Pay pay, AccountId to, long payByMs, boolean isBankTransfer) implements Write {
+    ///
+    /// @param check what the payee has left for the ledger, or null
+    record Accepted(
+            Pay pay,
+            AccountId to,
+            long payByMs,
+            boolean isBankTransfer,
+            @Nullable CopyCheck check) implements Write {
+        public Accepted(Pay pay, AccountId to, long payByMs, boolean isBankTransfer) {
+            this(pay, to, payByMs, isBankTransfer, null);
+        }
+
         /// Of any but a pacs.009.
         public Accepted(Pay pay, AccountId to, long payByMs) {
             this(pay, to, payByMs, false);
+        }
+
+        /// By a payee that had found no copy through this height. Nothing can be told of a payment with no name.
+        public Accepted seenThrough(long height, long branch) {
+            Identity identity = pay.instruction.identity();
+            if (!identity.isNamed()) return this;
+            var match = identity.hasUetr() ? CopyCheck.Match.HALF : CopyCheck.Match.EQUAL;
+            return new Accepted(pay, to, payByMs, isBankTransfer, new CopyCheck(height, branch, match));
         }
 
         @Override
@@ -70,7 +91,8 @@ public sealed interface Decision {
                     sent.amount(),
                     payByMs,
                     pay.reference(seal, payers, true, isBankTransfer),
-                    false);
+                    false,
+                    check);
         }
     }
 

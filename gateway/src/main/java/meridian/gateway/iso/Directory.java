@@ -148,6 +148,17 @@ public final class Directory {
                 _ -> new Directory(rows, changes, banks, new AgentTable(banks, agentRows(), register, day)));
     }
 
+    /// Of 11 characters, or empty if the bank has none that stands out.
+    public String bicOf(int bank) {
+        return agents.bicOf(bank);
+    }
+
+    /// Whether both come from the same reading of the files.
+    @SuppressWarnings("ReferenceEquality")
+    boolean hasRowsOf(Directory other) {
+        return rows == other.rows && changes == other.changes;
+    }
+
     AgentTable agents() {
         return agents;
     }

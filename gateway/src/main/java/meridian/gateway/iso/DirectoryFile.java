@@ -7,11 +7,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import meridian.client.UnavailableException;
 import meridian.gateway.json.Invalid;
+import meridian.protocol.operation.AccountId;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +28,7 @@ public final class DirectoryFile {
     private final DirectoryIndex main;
     private final DirectoryIndex changes;
     private final AtomicReference<@Nullable Directory> current = new AtomicReference<>();
+    private final Map<Integer, AccountIbans> ibans = new ConcurrentHashMap<>();
     private volatile String whyNone = "the directory is being indexed";
 
     private DirectoryFile(Path file, Path spareFolder) {
@@ -70,6 +75,12 @@ public final class DirectoryFile {
         Directory directory = current.updateAndGet(known -> known == null ? null : known.under(roster));
         if (directory == null) throw new UnavailableException(whyNone);
         return directory;
+    }
+
+    /// The account's IBAN, or empty if it has none or several. A bank's first call after a reload reads the files.
+    public String ibanOf(AccountId account, Roster roster, AccountIbans.TemporaryFiles temporary) throws IOException {
+        return ibans.computeIfAbsent(account.bank(), bank -> new AccountIbans(List.of(main, changes), bank))
+                .of(account.number(), under(roster), roster, temporary);
     }
 
     /// Waits until the files have been read.

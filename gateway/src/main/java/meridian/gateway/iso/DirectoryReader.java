@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import meridian.gateway.csv.Columns;
 import meridian.gateway.csv.CsvInput;
@@ -53,12 +54,7 @@ final class DirectoryReader {
     static DirectoryRows read(Path file, boolean isChanges, AccountSlots accounts, Roster roster) throws IOException {
         var reader = new DirectoryReader(accounts, isChanges);
         var unread = new ArrayList<String>();
-        var optional = new ArrayList<>(QUALIFYING);
-        if (isChanges) optional.add("action");
-        Columns columns = COLUMNS.allowing(optional.toArray(String[]::new))
-                .withRowsWithNoAccount(new AgentLines(roster)::isRow)
-                .warningOfOthers(unread::add);
-        CsvInput.read(file, columns, reader::add);
+        CsvInput.read(file, columns(isChanges, roster, unread::add), reader::add);
         return new DirectoryRows(
                 accounts,
                 reader.banks,
@@ -66,6 +62,23 @@ final class DirectoryReader {
                 reader.accountCount + reader.agents.size(),
                 reader.forms,
                 unread);
+    }
+
+    /// Passes on the identifier of each `iban` row, unchecked.
+    static void readIbans(Path file, boolean isChanges, Roster roster, Consumer<String> ibans) throws IOException {
+        CsvInput.read(file, columns(isChanges, roster, _ -> {}), row -> {
+            if (!row.text("type").equalsIgnoreCase("iban")) return;
+            String iban = row.getOr("identifier", Identifiers::compact, "");
+            if (Identifiers.looksLikeIban(iban)) ibans.accept(iban);
+        });
+    }
+
+    private static Columns columns(boolean isChanges, Roster roster, Consumer<String> unread) {
+        var optional = new ArrayList<>(QUALIFYING);
+        if (isChanges) optional.add("action");
+        return COLUMNS.allowing(optional.toArray(String[]::new))
+                .withRowsWithNoAccount(new AgentLines(roster)::isRow)
+                .warningOfOthers(unread);
     }
 
     /// Every account's row has a dash, in any encoding, and so this needs no parsing.
@@ -139,7 +152,7 @@ final class DirectoryReader {
     /// As a message's is compared.
     private static String identifier(String cell) {
         try {
-            return Content.normalised(Identifiers.unrounded(cell));
+            return Content.normalised(Identifiers.unformatted(cell));
         } catch (Invalid e) {
             throw new IllegalArgumentException(e.explanation(), e);
         }

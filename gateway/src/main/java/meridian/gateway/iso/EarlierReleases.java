@@ -3,7 +3,7 @@ package meridian.gateway.iso;
 import java.util.List;
 import java.util.UUID;
 
-/// All that a [Decider] asks about what was settled before version 4 of the rules. The answers are places to look and
+/// All that a [Decider] asks about what the releases up to 5.0.0 have settled. The answers are places to look and
 /// doubts, so they can make a bank repeat an answer or hold a transaction, and never pay one.
 public interface EarlierReleases {
     /// Under which they settled this very text, the one that it had then first. Empty if they can have settled none.

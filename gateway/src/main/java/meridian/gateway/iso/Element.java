@@ -68,7 +68,7 @@ public record Element(String namespace, String name, Map<QName, String> attribut
                 null, String.join("/", path) + " is longer than 35 characters, or has a control character");
     }
 
-    private static boolean hasControls(String text) {
+    static boolean hasControls(String text) {
         for (int i = 0; i < text.length(); i++) {
             if (Character.isISOControl(text.charAt(i))) return true;
         }

@@ -22,6 +22,13 @@ final class Encoding extends InputStream {
         this.bytes = bytes;
     }
 
+    /// One that has passed these on.
+    static Encoding of(byte[] whole) {
+        var seen = new Encoding(InputStream.nullInputStream());
+        for (byte next : whole) seen.see(next);
+        return seen;
+    }
+
     @Override
     public int read() throws IOException {
         int next = bytes.read();
@@ -53,14 +60,20 @@ final class Encoding extends InputStream {
     /// @param labelled what came with it says, if anything
     /// @param whole the document, if it was labelled
     void requireClear(String declared, @Nullable String labelled, byte[] whole) {
-        Charset own = charsetNamed(declared);
-        if (own == null || own.equals(UTF_8) || own.name().matches("UTF-(16|32).*")) return;
+        if (isClear(declared)) return;
+        Charset own = Charset.forName(declared);
         Charset other = labelled == null ? null : charsetNamed(labelled);
         String otherReading = other == null ? null : decoded(whole, other);
         if (other != null && otherReading != null && !otherReading.equals(new String(whole, own))) {
             throw inDoubt(declared, "its Content-Type says " + other.name());
         }
         if (otherReading == null && fitsUtf8 && !isAscii) throw inDoubt(declared, "its bytes read as UTF-8");
+    }
+
+    /// Whether a document that was read in this encoding is in no doubt, whatever its bytes are.
+    static boolean isClear(String declared) {
+        Charset own = charsetNamed(declared);
+        return own == null || own.equals(UTF_8) || own.name().matches("UTF-(16|32).*");
     }
 
     private static RuntimeException inDoubt(String declared, String sign) {

@@ -44,12 +44,16 @@ final class Envelope {
     private final List<Element> keptPayments = new ArrayList<>();
     private final List<Posted.Other> keptOthers = new ArrayList<>();
     private final Map<@Nullable String, String> typesByNamespace = new HashMap<>();
+    private final boolean readsPayments;
     private int room;
+    private int passedOver;
 
     /// What the business header before the next message says of it.
     private boolean isPossibleDuplicate;
 
-    Envelope(XMLStreamReader2 xml, int maxTransactions) {
+    /// @param readsPayments otherwise it only passes over a pacs.008, which a [Recorder] still keeps
+    Envelope(XMLStreamReader2 xml, int maxTransactions, boolean readsPayments) {
+        this.readsPayments = readsPayments;
         this.xml = xml;
         room = maxTransactions;
     }
@@ -79,8 +83,7 @@ final class Envelope {
             note(type, skip(1));
         } else if (name.equals("FIToFICstmrCdtTrf")) {
             if (xml instanceof Recorder recorder) keptPayments.add(recorder.keep());
-            messages.add(new MessageReader(xml, room, isPossibleDuplicate).read());
-            room -= messages.getLast().transactions().size();
+            readPayment();
         } else if (name.equals("CdtTrfTxInf")) {
             throw malformed(xml.getLocation(), "this CdtTrfTxInf is in no pacs.008 (FIToFICstmrCdtTrf)");
         } else {
@@ -89,10 +92,24 @@ final class Envelope {
         if (name.equals(DOCUMENT)) isPossibleDuplicate = false;
     }
 
+    private void readPayment() throws XMLStreamException {
+        if (readsPayments) {
+            messages.add(new MessageReader(xml, room, isPossibleDuplicate).read());
+            room -= messages.getLast().transactions().size();
+        } else {
+            xml.skipElement();
+            passedOver++;
+        }
+    }
+
+    private int found() {
+        return messages.size() + unhandled.size() + passedOver;
+    }
+
     /// An element that nothing names as a message is one if a `Document` holds it and it begins like one. Anywhere else
     /// it may be an envelope, and so is one only if there is no other in it.
     private void readChildren(String name, String parent) throws XMLStreamException {
-        int foundBefore = messages.size() + unhandled.size();
+        int foundBefore = found();
         String first = "";
         String id = NO_ID;
         while (nextChild()) {
@@ -105,7 +122,7 @@ final class Envelope {
             if (isHeader && first.equals("GrpHdr")) id = skip(1);
             else readElement(name);
         }
-        if (messages.size() + unhandled.size() > foundBefore) return;
+        if (found() > foundBefore) return;
         if (first.equals("GrpHdr")) note(name, id);
         else if (name.equals(DOCUMENT) && !first.isEmpty()) note(first, NO_ID);
     }
@@ -161,9 +178,7 @@ final class Envelope {
     }
 
     private static boolean fits(String id) {
-        return !id.isEmpty()
-                && id.codePointCount(0, id.length()) <= MAX_ID_LENGTH
-                && id.chars().noneMatch(Character::isISOControl);
+        return !id.isEmpty() && id.codePointCount(0, id.length()) <= MAX_ID_LENGTH && !Element.hasControls(id);
     }
 
     /// An envelope's elements count as pacs.008, so that the search goes on inside them.

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /// payee's verdict gave some of their transfers' fields. So without these each resend would fetch a receipt for each of
 /// its transactions before it could answer. Any thread may call it.
 public final class FinalAnswers {
-    /// Six of the largest requests, in about 15 MB.
+    /// Six of the largest requests, in about 15 MB, and as many returns.
     private static final int MOST = 1 << 15;
 
     /// @param bank its secrets stand for one bank's gateway
@@ -31,13 +31,16 @@ public final class FinalAnswers {
             @Nullable AccountId to,
             @Nullable Obstacle obstacle) {}
 
-    private final SequencedMap<Key, Settlement> answers = new LinkedHashMap<>();
+    private final SequencedMap<Key, Settlement> payments = new LinkedHashMap<>();
 
-    private synchronized @Nullable Settlement get(Key key) {
+    /// Apart, so that a busy bank's payments do not push them out between two resends.
+    private final SequencedMap<Key, Settlement> returns = new LinkedHashMap<>();
+
+    private synchronized @Nullable Settlement get(SequencedMap<Key, Settlement> answers, Key key) {
         return answers.get(key);
     }
 
-    private synchronized void put(Key key, Settlement settlement) {
+    private synchronized void put(SequencedMap<Key, Settlement> answers, Key key, Settlement settlement) {
         answers.putLast(key, settlement);
         if (answers.size() > MOST) answers.pollFirstEntry();
     }
@@ -62,7 +65,11 @@ public final class FinalAnswers {
 
         @Override
         public @Nullable Settlement recall(Instruction sent) {
-            Settlement known = isHalted || gateway.isOutdated() ? null : get(keyOf(sent));
+            return recall(payments, keyOf(sent));
+        }
+
+        private @Nullable Settlement recall(SequencedMap<Key, Settlement> answers, Key key) {
+            Settlement known = isHalted || gateway.isOutdated() ? null : get(answers, key);
             return known == null
                             || (await == Await.COMMIT && known.answer().basis().isEarly())
                     ? null
@@ -71,12 +78,22 @@ public final class FinalAnswers {
 
         @Override
         public Settlement keep(Instruction sent, Settlement found) {
+            return keep(payments, keyOf(sent), found);
+        }
+
+        @Override
+        public Settlement keep(Return sent, Settlement found) {
+            Hash content = sent.transaction().content();
+            return keep(returns, new Key(keys, gateway.lineage(), sent.id(), content, false, null, null, null), found);
+        }
+
+        private Settlement keep(SequencedMap<Key, Settlement> answers, Key key, Settlement found) {
             Status status = found.answer().status();
             if (!status.isCertified() && status != Status.CONFLICT) {
-                Settlement known = recall(sent);
+                Settlement known = recall(answers, key);
                 return known == null ? found : known;
             }
-            put(keyOf(sent), found.asReplay());
+            put(answers, key, found.asReplay());
             return found;
         }
 

@@ -12,6 +12,7 @@ final class Identifiers {
     private static final Pattern IBAN = Pattern.compile("[A-Z]{2}[0-9]{2}[A-Z0-9]{1,30}");
     private static final Pattern BIC = Pattern.compile("[A-Z0-9]{11}");
     private static final Pattern SCIENTIFIC = Pattern.compile("[0-9][.,][0-9]+E\\+[0-9]+");
+    private static final Pattern FORMATTED = Pattern.compile("[0-9]+[.,]0+|[0-9]{1,3}(,[0-9]{3})+(\\.0+)?");
     private static final Pattern SPACES = Pattern.compile("\\h");
 
     private Identifiers() {}
@@ -19,6 +20,12 @@ final class Identifiers {
     static String unrounded(String identifier) {
         if (!SCIENTIFIC.matcher(identifier).matches()) return identifier;
         throw new IllegalArgumentException("a spreadsheet has rounded it; format the column as text");
+    }
+
+    /// For the number of a bank or a branch. An account's own may really end in `.00`.
+    static String unformatted(String identifier) {
+        if (!FORMATTED.matcher(identifier).matches()) return unrounded(identifier);
+        throw new IllegalArgumentException("a spreadsheet has made a number of it; format the column as text");
     }
 
     static boolean isBic(String written) {
@@ -30,9 +37,13 @@ final class Identifiers {
         throw new IllegalArgumentException("a BIC has 8 or 11 letters and digits");
     }
 
+    static boolean looksLikeIban(String compacted) {
+        return IBAN.matcher(compacted).matches();
+    }
+
     static String checkedIban(String written) {
         String iban = compact(written);
-        if (!IBAN.matcher(iban).matches()) throw new IllegalArgumentException("not an IBAN");
+        if (!looksLikeIban(iban)) throw new IllegalArgumentException("not an IBAN");
         int remainder = 0;
         for (int i = 0; i < iban.length(); i++) {
             int value = Character.digit(iban.charAt((i + 4) % iban.length()), Character.MAX_RADIX);

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 ///     UETR is all that is known
 /// @param place with no UETR, among its message's transactions that have these very identifiers, from 1
 /// @param date `IntrBkSttlmDt`, or empty
+/// @param hiddenDate its header's, if its own element is there and blank; else empty. No release has made an id of it
 /// @param created `CreDtTm`, or empty
 /// @param isFlagged whether its business header calls it a duplicate, or a possible one
 public record Identity(
@@ -29,6 +30,7 @@ public record Identity(
         Agent debtorAgent,
         Agent payerAgent,
         String date,
+        String hiddenDate,
         String created,
         boolean isFlagged) {
     public static final String NOT_PROVIDED = "NOTPROVIDED";
@@ -41,6 +43,19 @@ public record Identity(
 
     private static final int QUALIFIERS_SOUGHT = 7;
     private static final int PLACE_OF_A_RETURN = -1;
+
+    /// With no hidden date.
+    public Identity(
+            @Nullable UUID uetr,
+            String identifiers,
+            int place,
+            Agent debtorAgent,
+            Agent payerAgent,
+            String date,
+            String created,
+            boolean isFlagged) {
+        this(uetr, identifiers, place, debtorAgent, payerAgent, date, "", created, isFlagged);
+    }
 
     /// Of an agent's identifiers, the best first. Seals hold these positions, so they never change.
     public enum AgentKind {
@@ -126,19 +141,42 @@ public record Identity(
         return Ids.derived(Arrays.asList(lines), 1);
     }
 
+    /// Its settlement date, wherever it stands, or empty.
+    String statedDate() {
+        return hiddenDate.isEmpty() ? Content.normalised(date) : hiddenDate;
+    }
+
+    public boolean isDated() {
+        return !statedDate().isEmpty();
+    }
+
+    public String dayOfStamp() {
+        return MessageReader.dayOf(Content.normalised(created));
+    }
+
     /// The day in its names other than a UETR.
     String dayOfNames() {
-        return MessageReader.dayOf(Content.normalised(date.isEmpty() ? created : date));
+        return isDated() ? MessageReader.dayOf(statedDate()) : dayOfStamp();
+    }
+
+    /// Whether a copy that has lost its date has its names on another day.
+    public boolean isStampedOnAnotherDay() {
+        return isDated() && !dayOfStamp().isEmpty() && !dayOfStamp().equals(dayOfNames());
+    }
+
+    /// Whether a `TxId` is its best name, and no day says which use of that it is.
+    boolean lacksTheDayOfItsTxId() {
+        return !hasUetr() && isNamed() && dayOfNames().isEmpty();
     }
 
     /// The days that its original may have had, its own first and the earliest last. A stamp's day depends on the zone
     /// of who stamped it, and a duplicate may have been dated anew.
     public List<String> daysOfCopies() {
         var days = new ArrayList<>(List.of(dayOfNames()));
-        if (!date.isEmpty() && !isFlagged) return days;
+        if (isDated() && !isFlagged) return days;
         LocalDate own = parsed(dayOfNames());
         if (!own.isAfter(AgentEntry.EARLIEST)) return days;
-        if (date.isEmpty()) days.add(own.plusDays(1).toString());
+        if (!isDated()) days.add(own.plusDays(1).toString());
         for (int back = 1; back <= (isFlagged ? DAYS_OF_A_DUPLICATE : 1); back++)
             days.add(own.minusDays(back).toString());
         return days;
@@ -162,7 +200,8 @@ public record Identity(
     }
 
     private String dayText() {
-        return date.isEmpty() && uetr != null ? "" : dayOfNames();
+        if (!date.isEmpty()) return MessageReader.dayOf(Content.normalised(date));
+        return uetr == null ? dayOfStamp() : "";
     }
 
     public String messageId() {

@@ -51,8 +51,8 @@ public final class Ids {
 
     private static UUID derived(Writer whole) {
         MessageDigest digest = Sha256.digest();
-        digest.update(whole.view());
-        return derived(Hash.at(digest.digest(), 0));
+        whole.addTo(digest);
+        return derived(Sha256.finish(digest));
     }
 
     /// Under which a transaction is rejected that only announces a cover.

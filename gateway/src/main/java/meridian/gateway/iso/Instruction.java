@@ -65,19 +65,35 @@ public record Instruction(
     }
 
     Instruction inCrowd(long number) {
-        var together = new Twins(twins.byId, twins.byTidyId, number);
+        return changed(identity, new Twins(twins.byId, twins.byTidyId, number), deadlineMs);
+    }
+
+    /// Of a transaction that was read alone, with what the rest of its document said of it.
+    public Instruction asPartOf(boolean isFlagged, Twins others) {
+        var whole = new Identity(
+                identity.uetr(),
+                identity.identifiers(),
+                identity.place(),
+                identity.debtorAgent(),
+                identity.payerAgent(),
+                identity.date(),
+                identity.hiddenDate(),
+                identity.created(),
+                isFlagged);
+        return changed(whole, others, deadlineMs);
+    }
+
+    public Instruction until(long otherDeadlineMs) {
+        return changed(identity, twins, otherDeadlineMs);
+    }
+
+    public Instruction stoppedBy(Obstacle found) {
+        return with(from, to, found);
+    }
+
+    private Instruction changed(Identity named, Twins beside, long untilMs) {
         return new Instruction(
-                identity,
-                together,
-                content,
-                formerContent,
-                variants,
-                from,
-                to,
-                amount,
-                deadlineMs,
-                obstacle,
-                payeeBank);
+                named, beside, content, formerContent, variants, from, to, amount, untilMs, obstacle, payeeBank);
     }
 
     public Instruction with(@Nullable AccountId newFrom, @Nullable AccountId newTo, @Nullable Obstacle found) {

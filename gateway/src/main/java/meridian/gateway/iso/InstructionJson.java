@@ -48,6 +48,7 @@ public final class InstructionJson {
                             "identifiers",
                             "place",
                             "date",
+                            "hidden_date",
                             "created",
                             "duplicate",
                             "twin",
@@ -200,6 +201,8 @@ public final class InstructionJson {
         writeUnlessEmpty(json, "identifiers", identity.identifiers());
         if (identity.place() > 1) json.writeNumberProperty("place", identity.place());
         json.writeStringProperty("date", identity.date());
+        // A gateway of 5.0.0 refuses the field, and might pay such a transaction again.
+        writeUnlessEmpty(json, "hidden_date", identity.hiddenDate());
         json.writeStringProperty("created", identity.created());
         if (identity.isFlagged()) json.writeBooleanProperty("duplicate", true);
         write(json, DEBTOR_AGENT, identity.debtorAgent());
@@ -284,6 +287,7 @@ public final class InstructionJson {
                 debtor,
                 Objects.requireNonNullElse(agent(fields, INSTRUCTING_AGENT), debtor),
                 fields.text("date"),
+                fields.has("hidden_date") ? fields.text("hidden_date") : "",
                 fields.text("created"),
                 fields.flag("duplicate"));
     }

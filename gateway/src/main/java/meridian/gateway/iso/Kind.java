@@ -15,6 +15,8 @@ public enum Kind {
     RECALL("camt.056", "FIToFIPmtCxlReq"),
     RESOLUTION("camt.029", "RsltnOfInvstgtn");
 
+    private static final Kind[] ALL = values();
+
     private final String type;
     final String root;
 
@@ -27,7 +29,7 @@ public enum Kind {
     ///
     /// @throws Invalid if it is none of these
     public static Kind of(String type) {
-        for (Kind kind : values()) {
+        for (Kind kind : ALL) {
             if (type.startsWith(kind.type)) return kind;
         }
         String taken = Stream.of(values()).map(Kind::type).collect(Collectors.joining(", "));
@@ -41,7 +43,8 @@ public enum Kind {
 
     /// Whether an `OrgnlMsgNmId` may mean it, in any version and with or without its dots. An empty one does.
     public boolean mayBe(String quoted) {
-        return Identity.nameIn(quoted).isEmpty()
+        return quoted.startsWith(type)
+                || Identity.nameIn(quoted).isEmpty()
                 || quoted.replace(".", "").toLowerCase(Locale.ROOT).startsWith(type.replace(".", ""));
     }
 

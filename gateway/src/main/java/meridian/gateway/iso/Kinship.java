@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import meridian.gateway.iso.Identity.AgentKind;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.operation.AccountId;
@@ -25,6 +26,9 @@ public final class Kinship {
 
     private static final String FLAGGED = "\n\nflagged";
 
+    /// On the day of a dated transaction's stamp, where only a copy that has lost its date looks.
+    private static final String STAMPED = "\n\nstamped";
+
     /// Likewise for the one of the [Crowds] that has a message's name.
     private static final String CROWD = "\n\ncrowd";
 
@@ -36,6 +40,9 @@ public final class Kinship {
     ///
     /// @param isExact whether the same naming under it is the same payment
     private record Sought(long name, boolean isExact) {}
+
+    /// What an original with a loose day has left in place of a qualifier.
+    private record Mark(String word, String day) {}
 
     private final Instruction sent;
     private final Identity identity;
@@ -86,8 +93,17 @@ public final class Kinship {
     public List<Kin> inIndex() {
         var all = new ArrayList<Kin>();
         if (!identity.identifiers().isEmpty()) addByName(all);
+        if (own == Naming.TX_ID && !day.isEmpty()) all.add(withNoDay());
         for (UUID id : sent.variants().idsInOtherZones()) all.add(new Kin(id, false));
         return all;
+    }
+
+    /// Releases up to 5.0.0 paid a `TxId` that had neither a date nor a stamp. A copy may have been given either, in
+    /// any zone.
+    private Kin withNoDay() {
+        NameStem stem = byTxId();
+        long sinceMs = TimeUnit.DAYS.toMillis(Identity.parsed(day).toEpochDay() - 1);
+        return new Kin(stem.withQualifierAndDay().apply(stem.given().getFirst(), ""), false, sinceMs);
     }
 
     public NameStem byTxId() {
@@ -130,18 +146,25 @@ public final class Kinship {
     private void addLooseDay(List<Long> all, @Nullable NameStem stem) {
         if (stem == null || day.isEmpty()) return;
         if (identity.isFlagged()) all.add(ownName(stem, FLAGGED));
-        if (identity.date().isEmpty()) all.add(ownName(stem, UNDATED));
+        if (!identity.isDated()) all.add(ownName(stem, UNDATED));
+        if (!identity.isStampedOnAnotherDay()) return;
+        // A gateway of 5.0.0 takes a hidden date for none, and knows no such mark. It does look for a blank.
+        String mark = identity.hiddenDate().isEmpty() ? STAMPED : stem.blanks().getFirst();
+        all.add(stem.name(mark, identity.dayOfStamp()) + own.ordinal());
     }
 
     private long ownName(NameStem stem, String qualifier) {
         return stem.name(qualifier, day) + own.ordinal();
     }
 
-    private void addByName(List<Kin> all) {
+    @SuppressWarnings("NonApiType") // It makes room at once.
+    private void addByName(ArrayList<Kin> all) {
         List<String> days = identity.daysOfCopies();
         NameStem byMessage = byMessage();
-        List<Sought> ofMessage = sought(byMessage, List.of(), days);
-        List<Sought> ofTxId = own.hasTxId ? sought(byTxId(), debtorAtAgents(false), days) : ofMessage;
+        List<Mark> marks = marksSought();
+        List<Sought> ofMessage = sought(byMessage, List.of(), days, marks);
+        List<Sought> ofTxId = own.hasTxId ? sought(byTxId(), debtorAtAgents(false), days, marks) : ofMessage;
+        all.ensureCapacity(NAMINGS.size() / (own.hasUetr ? 2 : 1) * ofTxId.size() + days.size() + 1);
         for (Naming other : NAMINGS) {
             if (own.hasUetr && other.hasUetr) continue;
             for (Sought each : other.hasTxId ? ofTxId : ofMessage)
@@ -151,27 +174,45 @@ public final class Kinship {
         for (String each : days) all.add(new Kin(idOf(byMessage.name(CROWD, each)), false));
     }
 
-    private List<Sought> sought(NameStem stem, List<String> debtors, List<String> days) {
-        var all = new ArrayList<Sought>();
+    private static List<Sought> sought(NameStem stem, List<String> debtors, List<String> days, List<Mark> marks) {
         List<String> qualifiers = stem.sought();
+        var all = new ArrayList<Sought>(days.size() * (qualifiers.size() + debtors.size()) + marks.size());
         for (String each : days) {
             for (String qualifier : qualifiers) all.add(new Sought(stem.name(qualifier, each), true));
             for (String debtor : debtors) all.add(new Sought(stem.name(debtor, each), false));
         }
-        LocalDate date = Identity.parsed(day);
-        if (!date.isAfter(AgentEntry.EARLIEST)) return all;
-        LocalDate last = payers.view().lastDay();
-        if (!identity.date().isEmpty()) {
-            addUnlessAfter(all, stem, UNDATED, date.minusDays(1), last);
-            addUnlessAfter(all, stem, UNDATED, date.plusDays(1), last);
-        }
-        for (int later = 1; later <= Identity.DAYS_OF_A_DUPLICATE; later++)
-            addUnlessAfter(all, stem, FLAGGED, date.plusDays(later), last);
+        for (Mark mark : marks) all.add(new Sought(stem.name(mark.word, mark.day), false));
         return all;
     }
 
-    private static void addUnlessAfter(List<Sought> all, NameStem stem, String mark, LocalDate on, LocalDate last) {
-        if (!on.isAfter(last)) all.add(new Sought(stem.name(mark, on.toString()), false));
+    private List<Mark> marksSought() {
+        var all = new ArrayList<Mark>();
+        LocalDate date = Identity.parsed(day);
+        if (!date.isAfter(AgentEntry.EARLIEST)) return all;
+        LocalDate last = payers.view().lastDay();
+        if (identity.isDated()) {
+            addUnlessAfter(all, UNDATED, date.minusDays(1), last);
+            addUnlessAfter(all, UNDATED, date.plusDays(1), last);
+            if (identity.isStampedOnAnotherDay()) addAroundStamp(all, UNDATED, date);
+        } else {
+            addAroundStamp(all, STAMPED, LocalDate.MIN);
+        }
+        for (int later = 1; later <= Identity.DAYS_OF_A_DUPLICATE; later++)
+            addUnlessAfter(all, FLAGGED, date.plusDays(later), last);
+        return all;
+    }
+
+    /// @param covered that day and those beside it are left out
+    private void addAroundStamp(List<Mark> all, String mark, LocalDate covered) {
+        LocalDate stamp = Identity.parsed(identity.dayOfStamp());
+        for (int offset = -1; offset <= 1 && stamp.isAfter(AgentEntry.EARLIEST); offset++) {
+            if (Math.abs(stamp.toEpochDay() + offset - covered.toEpochDay()) > 1)
+                all.add(new Mark(mark, stamp.plusDays(offset).toString()));
+        }
+    }
+
+    private static void addUnlessAfter(List<Mark> all, String mark, LocalDate on, LocalDate last) {
+        if (!on.isAfter(last)) all.add(new Mark(mark, on.toString()));
     }
 
     /// In place of its agent: its debtor's account, at an agent that is given by its own kind of identifier or by each

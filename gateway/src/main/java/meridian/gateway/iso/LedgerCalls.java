@@ -131,6 +131,16 @@ public final class LedgerCalls {
         return among(ids, some -> gateway.knownAmong(some, timeLeft()));
     }
 
+    /// Those of them whose outcome is certified.
+    public CompletableFuture<Set<UUID>> settledAmong(List<UUID> ids) {
+        return among(ids, some -> gateway.settledAmong(some, timeLeft()));
+    }
+
+    /// Those that are used at this height or above, by this gateway's own index. It needs no writer.
+    public CompletableFuture<Set<UUID>> certifiedAmong(List<UUID> ids, long minHeight) {
+        return among(ids, some -> gateway.withOwnFloor().certifiedAmong(some, minHeight, timeLeft()));
+    }
+
     public CompletableFuture<Set<UUID>> usedAmong(List<UUID> ids, long minHeight) {
         return among(ids, some -> usedPositions(some, minHeight));
     }
@@ -211,7 +221,7 @@ public final class LedgerCalls {
         if (timeLeft().isZero()) throw new StillOpen(Answer.uncertified(Status.PENDING, Reasons.TIMEOUT));
     }
 
-    private Duration timeLeft() {
+    public Duration timeLeft() {
         return Duration.ofNanos(Math.max(0, deadlineNanos - nanoTime.getAsLong()));
     }
 }

@@ -21,12 +21,10 @@ public record Meaning(long outline, long times) {
     record Part(Hash outline, Hash times, boolean hasSpellings) {}
 
     /// Of a transaction. Each has one, since any may gain or lose an empty element.
-    ///
-    /// @param headersDate holds also for a transaction whose own date is an empty element
-    static List<Meaning> allOf(Part header, Part body, Identity identity, String headersDate) {
-        String date = identity.date().isEmpty() ? headersDate : identity.date();
+    static List<Meaning> allOf(Part header, Part body, Identity identity) {
+        String date = identity.statedDate();
         if (!date.isEmpty() || identity.hasUetr())
-            return List.of(of(header, body, identity, MessageReader.dayOf(Content.normalised(date))));
+            return List.of(of(header, body, identity, MessageReader.dayOf(date)));
         // A copy that is stamped anew keeps the day, and one whose stamp is moved to another zone keeps the instant.
         Spelling stamp = Spelling.ofTime(Content.normalised(identity.created()));
         return List.of(
@@ -49,26 +47,30 @@ public record Meaning(long outline, long times) {
         private final MessageDigest outline = Sha256.newDigest();
         private final MessageDigest times = Sha256.newDigest();
         private final TokenBuffer tokens = new TokenBuffer(List.of(outline));
-        /// The open elements that have held nothing so far, the outermost first.
-        private final ArrayDeque<String> empty = new ArrayDeque<>();
+        /// The openings of the open elements that have held nothing so far, the outermost first.
+        private final ArrayDeque<byte[]> empty = new ArrayDeque<>();
 
         private boolean hasSpellings;
 
         /// One that holds nothing is left out, since systems add and drop those.
         ///
         /// @param countsIfEmpty whether it says something just by being there
-        void open(String name, boolean countsIfEmpty) {
-            if (countsIfEmpty) token('<', name);
-            else empty.addLast(name);
+        void open(byte[] opening, boolean countsIfEmpty) {
+            empty.addLast(opening);
+            if (countsIfEmpty) addOpenings();
         }
 
         void close() {
-            if (empty.pollLast() == null) token('>', "");
+            if (empty.pollLast() == null) tokens.begin('>');
         }
 
         void token(char kind, String text) {
-            while (!empty.isEmpty()) tokens.addAscii('\0').addAscii('<').add(empty.removeFirst());
-            tokens.addAscii('\0').addAscii(kind).add(text);
+            addOpenings();
+            tokens.begin(kind).add(text);
+        }
+
+        private void addOpenings() {
+            while (!empty.isEmpty()) tokens.add(empty.removeFirst());
         }
 
         /// @param spelling null if it is only text
@@ -85,7 +87,7 @@ public record Meaning(long outline, long times) {
         /// Of all that was added since the last call.
         Part finish() {
             tokens.flush();
-            var part = new Part(Hash.at(outline.digest(), 0), Hash.at(times.digest(), 0), hasSpellings);
+            var part = new Part(Sha256.finish(outline), Sha256.finish(times), hasSpellings);
             hasSpellings = false;
             return part;
         }

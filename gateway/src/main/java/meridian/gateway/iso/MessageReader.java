@@ -1,9 +1,6 @@
 package meridian.gateway.iso;
 
-import static java.util.stream.Collectors.joining;
-
 import java.math.BigDecimal;
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -14,8 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import meridian.gateway.iso.Field.Step;
@@ -30,10 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /// Reads one `FIToFICstmrCdtTrf` element. It keeps each [Field], and of all else only the [Content].
 final class MessageReader {
-    /// The schema's decimal, less the minus sign. It has no exponent and no separator but the point.
-    private static final Pattern DECIMAL = Pattern.compile("\\+?([0-9]+\\.?[0-9]*|\\.[0-9]+)");
-
-    private static final Pattern CURRENCY = Pattern.compile("[A-Z]{3}");
     private static final Set<Field> OF_TRANSACTION = EnumSet.range(Field.INSTRUCTION_ID, Field.CREDITOR_ACCOUNT);
     private static final Step HEADER = Objects.requireNonNull(Field.MESSAGE.children.get("GrpHdr"));
     private static final Step TRANSACTION = Objects.requireNonNull(Field.MESSAGE.children.get("CdtTrfTxInf"));
@@ -53,9 +44,13 @@ final class MessageReader {
     private final List<Content.Hashes> formerContents = new ArrayList<>();
     private final Map<Hash, Integer> timesRepeated = new HashMap<>();
     private final Set<Long> outlines = new HashSet<>();
-    private final Content content = new Content();
+    private final Content content = Content.borrow();
     private final RouteTerms terms = new RouteTerms();
-    private final StringBuilder characters = new StringBuilder();
+
+    /// The text since the last tag. The builder has it only if it came in several pieces.
+    private String characters = "";
+
+    private @Nullable StringBuilder pieces;
     private String version = "";
     private Content.@Nullable Hashes sharedTerms;
     private Meaning.@Nullable Part sharedMeaning;
@@ -69,8 +64,22 @@ final class MessageReader {
         this.maxTransactions = maxTransactions;
     }
 
+    /// The schema's decimal, less the minus sign. It has no exponent and no separator but the point.
     static boolean isDecimal(String text) {
-        return DECIMAL.matcher(text).matches();
+        int digits = 0;
+        int points = 0;
+        for (int i = text.startsWith("+") ? 1 : 0; i < text.length(); i++) {
+            if (UsualTime.isDigit(text.charAt(i))) digits++;
+            else if (text.charAt(i) != '.' || ++points > 1) return false;
+        }
+        return digits > 0;
+    }
+
+    private static boolean isCurrency(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) < 'A' || text.charAt(i) > 'Z') return false;
+        }
+        return text.length() == "EUR".length();
     }
 
     /// Only what [Recast] has written may have its marks.
@@ -93,9 +102,11 @@ final class MessageReader {
         if (decimal(Field.COUNT).compareTo(BigDecimal.valueOf(transactions.size())) != 0) {
             throw malformed("NbOfTxs is " + text(Field.COUNT) + ", but the message has " + transactions.size());
         }
-        BigDecimal sum = transactions.stream().map(Transaction::amount).reduce(BigDecimal.ZERO, BigDecimal::add);
+        BigDecimal sum = BigDecimal.ZERO;
+        for (Transaction each : transactions) sum = sum.add(each.amount());
         boolean totalsAgree = agrees(Field.CONTROL_SUM, sum) && agrees(Field.TOTAL, sum);
         placesByIdentifiers.values().forEach(this::bindTwins);
+        content.giveBack();
         return new Message(version, required(Field.MESSAGE_ID), totalsAgree, transactions);
     }
 
@@ -119,32 +130,40 @@ final class MessageReader {
     private void readElement(@Nullable Step step, boolean isContent) throws XMLStreamException {
         Field field = step == null ? null : step.field;
         if (field == Field.AMOUNT) currency = Objects.requireNonNullElse(xml.getAttributeValue(null, "Ccy"), "");
-        String name = xml.getLocalName();
         if (isContent) content.open(xml);
         for (int event = xml.next(); event != XMLStreamConstants.END_ELEMENT; event = xml.next()) {
             if (event == XMLStreamConstants.CHARACTERS || event == XMLStreamConstants.CDATA) {
-                if (characters.isEmpty() && xml.isWhiteSpace()) continue;
-                characters.append(xml.getTextCharacters(), xml.getTextStart(), xml.getTextLength());
+                addText();
             } else if (event == XMLStreamConstants.START_ELEMENT) {
                 if (field != null) throw malformed(field.path() + " holds an element, and not just text");
                 if (TRANSACTION.equals(step) && !isRecast && Recast.MARKS.contains(xml.getLocalName()))
                     throw malformed("a CdtTrfTxInf holds a " + xml.getLocalName() + ", which is no part of a pacs.008");
-                takeText(name, isContent);
+                takeText(isContent);
                 Step child = step == null ? null : step.children.get(xml.getLocalName());
                 readElement(child, isContent && (child == null || child.field != Field.DATE));
             }
         }
-        String text = takeText(name, isContent);
+        String text = takeText(isContent);
         if (isContent) content.close();
         if (field != null) keep(field, text.strip());
         if (step != null && step.term != null) terms.keep(step.term, text);
     }
 
-    private String takeText(String element, boolean isContent) {
+    private void addText() {
+        if (characters.isEmpty()) {
+            if (!xml.isWhiteSpace()) characters = xml.getText();
+        } else {
+            if (pieces == null) pieces = new StringBuilder(characters);
+            pieces.append(xml.getTextCharacters(), xml.getTextStart(), xml.getTextLength());
+        }
+    }
+
+    private String takeText(boolean isContent) {
         if (characters.isEmpty()) return "";
-        String text = characters.toString();
-        characters.setLength(0);
-        if (isContent) content.text(element, text);
+        String text = pieces == null ? characters : pieces.toString();
+        characters = "";
+        pieces = null;
+        if (isContent) content.text(text);
         return text;
     }
 
@@ -152,9 +171,7 @@ final class MessageReader {
         if (value.codePointCount(0, value.length()) > field.maxLength) {
             throw malformed(field.path() + " is longer than " + field.maxLength + " characters");
         }
-        for (int i = 0; i < value.length(); i++) {
-            if (Character.isISOControl(value.charAt(i))) throw malformed(field.path() + " has a control character");
-        }
+        if (Element.hasControls(value)) throw malformed(field.path() + " has a control character");
         if (values.put(field, value) != null) throw malformed(field.path() + " is given twice");
     }
 
@@ -167,7 +184,7 @@ final class MessageReader {
         var references = new References(
                 text(Field.INSTRUCTION_ID), text(Field.END_TO_END_ID), text(Field.TRANSACTION_ID), text(Field.UETR));
         BigDecimal amount = decimal(Field.AMOUNT);
-        if (!CURRENCY.matcher(currency).matches()) throw malformed("IntrBkSttlmAmt needs a Ccy of three capitals");
+        if (!isCurrency(currency)) throw malformed("IntrBkSttlmAmt needs a Ccy of three capitals");
         boolean hasUetr = !references.uetr().isEmpty();
         String identifiers = identifiers(required(Field.MESSAGE_ID), references);
         Route route = terms.take(this::text);
@@ -178,6 +195,7 @@ final class MessageReader {
                 route.debtor().agent(),
                 route.payerAgent(),
                 date,
+                Content.normalised(date).isEmpty() ? Content.normalised(text(Field.GROUP_DATE)) : "",
                 text(Field.CREATED),
                 isFlagged);
         Meaning.Part body = content.finishMeaning();
@@ -185,14 +203,15 @@ final class MessageReader {
         ZonedDates dates = body.hasSpellings() || sharedMeaning.hasSpellings() ? null : zonedDatesOf(identity);
         Content.Hashes present = finishContent(identity);
         Content.Hashes former = formerContents.getLast();
-        List<Meaning> meanings = Meaning.allOf(sharedMeaning, body, identity, text(Field.GROUP_DATE));
+        List<Meaning> meanings = Meaning.allOf(sharedMeaning, body, identity);
         // Its like earlier in the message is no original of it.
         if (!meanings.isEmpty() && !outlines.add(meanings.getFirst().outline())) meanings = List.of();
+        Variants variants = present.variants(version);
         transactions.add(new Transaction(
                 identity,
                 present.written(),
                 former.written(),
-                present.variants(version).and(former.variants(version)).meaning(meanings, dates),
+                (present.equals(former) ? variants : variants.and(former.variants(version))).meaning(meanings, dates),
                 references,
                 currency,
                 amount,
@@ -271,10 +290,9 @@ final class MessageReader {
     }
 
     static String identifiers(String messageId, References references) {
-        return Stream.of(messageId, references.instruction(), references.endToEnd(), references.transaction())
-                // A system on the way may have changed how an accent or a space is encoded.
-                .map(text -> Normalizer.normalize(text, Normalizer.Form.NFKC))
-                .collect(joining("\n"));
+        // A system on the way may have changed how an accent or a space is encoded.
+        return Content.composed(messageId) + "\n" + Content.composed(references.instruction()) + "\n"
+                + Content.composed(references.endToEnd()) + "\n" + Content.composed(references.transaction());
     }
 
     private int takePlace(String identifiers) {

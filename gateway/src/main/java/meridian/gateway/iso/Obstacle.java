@@ -3,6 +3,7 @@ package meridian.gateway.iso;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
+import meridian.client.Reasons;
 
 /// Why a transaction that was read cannot become a transfer on this ledger.
 public enum Obstacle {
@@ -49,7 +50,8 @@ public enum Obstacle {
     TOO_LATE_TO_ASK(17, "TM01", false),
     /// Such a bank is not asked, since its verdict would count for nothing.
     PAYEE_BANK_SUSPENDED(18, "AG11", false),
-    /// The gateway that offered it was lost, and the payee's bank asked after the deadline.
+    /// The gateway that offered it was lost, and the payee's bank asked after the deadline. Or that passed while an
+    /// acceptance waited to be signed.
     NOT_PAID_IN_TIME(19, "TM01", false),
     /// This bank has not been credited the payment that it would return.
     NOT_CREDITED(20, "NOOR", false),
@@ -80,7 +82,15 @@ public enum Obstacle {
     /// Too much waits for verdicts already, of that bank or in all.
     TOO_MANY_OFFERS(0, "", false),
     /// A return quotes an identifier of which its payment has left no trace here.
-    IDENTIFIERS_NOT_COMPARED(0, "", false);
+    IDENTIFIERS_NOT_COMPARED(0, "", false),
+    /// The gateway may have forgotten the payment that is quoted, and can find it only by its place.
+    BEYOND_HORIZON(0, "", false),
+    /// The caller's token is limited to other accounts.
+    ACCOUNT_NOT_ALLOWED(0, "", false),
+    /// It is more than the caller's token may pay at once.
+    ABOVE_MAX_AMOUNT(0, "", false),
+    /// It is more than is left of that token's sum for the day.
+    ABOVE_DAILY_SUM(0, "", false);
 
     private final int number;
     private final String code;
@@ -123,6 +133,11 @@ public enum Obstacle {
     /// the same transaction through.
     public boolean isPermanent() {
         return permanent;
+    }
+
+    /// Whether it is a limit of the caller's token, so that another token could pay it.
+    public boolean isLimit() {
+        return Reasons.isLimit(label());
     }
 
     /// Whether it says which bank pays.

@@ -99,6 +99,12 @@ public final class Pacs002 {
         write(out, unhandled, new Settled(settlements, _ -> "").entries(payments));
     }
 
+    public static byte[] bytesOf(List<Unhandled> unhandled, Stream<Entry> entries) {
+        var out = new Gathered();
+        write(out, unhandled, entries);
+        return out.finish();
+    }
+
     public static void write(OutputStream out, List<Unhandled> unhandled, Stream<Entry> entries) {
         var xml = new XmlOutput(out, "pacs.002.001.10").open("FIToFIPmtStsRpt");
         xml.open("GrpHdr")

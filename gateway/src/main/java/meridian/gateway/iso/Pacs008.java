@@ -1,13 +1,18 @@
 package meridian.gateway.iso;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.ctc.wstx.api.ReaderConfig;
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.stax.WstxInputFactory;
 import com.ctc.wstx.util.SymbolTable;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -31,18 +36,11 @@ public final class Pacs008 {
     private static final Pattern CHARSET =
             Pattern.compile(";\\s*charset\\s*=\\s*\"?([^\\s\";]+)", Pattern.CASE_INSENSITIVE);
 
-    private static final String STANDARD_NAMESPACE = "urn:iso:std:iso:20022:tech:xsd:";
+    private static final byte[] PAYMENT_ROOT = Kind.PAYMENT.root.getBytes(UTF_8);
+    private static final byte[] VERDICT_ROOT = Kind.VERDICT.root.getBytes(UTF_8);
+    private static final int LONGEST_BYTE_ORDER_MARK = 3;
 
-    /// Every reader knows these from the start. It interns any other name anew for each document.
-    private static final String USUAL_NAMES = """
-            Document FIToFICstmrCdtTrf GrpHdr MsgId CreDtTm NbOfTxs CtrlSum TtlIntrBkSttlmAmt IntrBkSttlmDt SttlmInf
-            SttlmMtd ClrSys Cd Prtry PmtTpInf SvcLvl LclInstrm CtgyPurp InstgAgt InstdAgt FinInstnId BICFI BIC
-            ClrSysMmbId ClrSysId MmbId CdtTrfTxInf PmtId InstrId EndToEndId TxId UETR IntrBkSttlmAmt Ccy AccptncDtTm
-            InstdAmt ChrgBr UltmtDbtr Dbtr DbtrAcct DbtrAgt CdtrAgt Cdtr CdtrAcct UltmtCdtr Nm PstlAdr StrtNm BldgNb
-            PstCd TwnNm CtrySubDvsn Ctry AdrLine Id IBAN Othr OrgId PrvtId LEI Purp RmtInf Ustrd Strd CdtrRefInf Tp
-            CdOrPrtry Ref FIToFIPmtStsRpt OrgnlGrpInfAndSts OrgnlGrpInf OrgnlMsgId OrgnlMsgNmId GrpSts TxInfAndSts StsId
-            OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlUETR TxSts StsRsnInf Rsn AcctSvcrRef OrgnlTxRef
-            """;
+    private static final String STANDARD_NAMESPACE = "urn:iso:std:iso:20022:tech:xsd:";
 
     /// By their namespaces.
     private static final Map<String, String> USUAL_TYPES = IntStream.rangeClosed(1, 20)
@@ -59,7 +57,9 @@ public final class Pacs008 {
     ///
     /// @throws Invalid naming the line and the cause
     public static Document read(InputStream document, int maxTransactions) {
-        return paymentsOf(read(document, null, new byte[0], maxTransactions, false));
+        var bytes = new Encoding(document);
+        return paymentsOf(read(
+                bytes, declared -> bytes.requireClear(declared, null, new byte[0]), envelope(maxTransactions, false)));
     }
 
     /// The same for the body of a request.
@@ -68,21 +68,32 @@ public final class Pacs008 {
     }
 
     static Posted read(byte[] body, @Nullable String contentType, int maxTransactions, boolean keeps) {
-        Matcher charset = CHARSET.matcher(Objects.requireNonNullElse(contentType, ""));
-        return read(
-                new ByteArrayInputStream(body), charset.find() ? charset.group(1) : null, body, maxTransactions, keeps);
+        Consumer<String> check = declared -> {
+            if (Encoding.isClear(declared)) return;
+            Matcher charset = CHARSET.matcher(Objects.requireNonNullElse(contentType, ""));
+            Encoding.of(body).requireClear(declared, charset.find() ? charset.group(1) : null, body);
+        };
+        return read(new ByteArrayInputStream(body), check, envelope(maxTransactions, keeps));
     }
 
+    /// Only the elements of a message that has been checked before, which is far cheaper.
+    static Posted keepOnly(byte[] checked) {
+        return read(new ByteArrayInputStream(checked), _ -> {}, xml -> new Envelope(new Recorder(xml), 1, false));
+    }
+
+    private static Function<XMLStreamReader2, Envelope> envelope(int maxTransactions, boolean keeps) {
+        return xml -> new Envelope(keeps ? new Recorder(xml) : new ShortNamespaces(xml), maxTransactions, true);
+    }
+
+    /// @param encodingCheck is given the encoding in which it was read, at the end
     private static Posted read(
-            InputStream document, @Nullable String charset, byte[] whole, int maxTransactions, boolean keeps) {
+            InputStream bytes, Consumer<String> encodingCheck, Function<XMLStreamReader2, Envelope> envelope) {
         try {
-            var bytes = new Encoding(document);
             var xml = (XMLStreamReader2) PARSERS.createXMLStreamReader(bytes);
             try {
                 String declared = xml.getEncoding();
-                Posted read =
-                        new Envelope(keeps ? new Recorder(xml) : new ShortNamespaces(xml), maxTransactions).read();
-                bytes.requireClear(declared, charset, whole);
+                Posted read = envelope.apply(xml).read();
+                encodingCheck.accept(declared);
                 return read;
             } finally {
                 xml.close();
@@ -101,6 +112,7 @@ public final class Pacs008 {
 
     /// Whether a document's first message is a pacs.002. It reads no further than that one's start.
     public static boolean beginsAsVerdict(byte[] body) {
+        if (plainlyBeginsAsPayment(body)) return false;
         try {
             XMLStreamReader xml = PARSERS.createXMLStreamReader(new ByteArrayInputStream(body));
             try {
@@ -115,6 +127,30 @@ public final class Pacs008 {
         } catch (XMLStreamException _) {
             return false;
         }
+    }
+
+    /// An overloaded gateway asks this of most calls, and making a parser would be a tenth of each refusal. Only a
+    /// comment, a CDATA section or a processing instruction could hold a `<` that begins no tag.
+    private static boolean plainlyBeginsAsPayment(byte[] body) {
+        int nameAt = -1;
+        for (int i = 0; i < body.length; i++) {
+            if (body[i] == '<' || (body[i] == ':' && nameAt >= 0)) {
+                nameAt = i + 1;
+                if (hasAt(body, nameAt, PAYMENT_ROOT)) return true;
+                if (hasAt(body, nameAt, VERDICT_ROOT)) return false;
+            } else if (i == nameAt && (body[i] == '!' || (body[i] == '?' && i > LONGEST_BYTE_ORDER_MARK + 1))) {
+                return false;
+            } else if (body[i] <= ' ' || body[i] == '>') {
+                nameAt = -1;
+            }
+        }
+        return false;
+    }
+
+    private static boolean hasAt(byte[] body, int at, byte[] name) {
+        return at + name.length <= body.length
+                && body[at] == name[0]
+                && Arrays.equals(body, at, at + name.length, name, 0, name.length);
     }
 
     /// Reads what [Recast] has written.
@@ -191,7 +227,7 @@ public final class Pacs008 {
         factory.getConfig().doInternNsURIs(false);
         // Lazy parsing would report some errors later, and as unchecked exceptions.
         factory.getConfig().doParseLazily(false);
-        for (String name : USUAL_NAMES.strip().split("\\s+", -1)) factory.addSymbol(name);
+        for (String name : ElementName.USUAL) factory.addSymbol(name);
         return factory;
     }
 }

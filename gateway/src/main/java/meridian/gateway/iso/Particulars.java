@@ -1,8 +1,8 @@
 package meridian.gateway.iso;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import javax.xml.namespace.QName;
 import meridian.protocol.genesis.Genesis;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +35,11 @@ public record Particulars(List<Sum> sums, Customer debtor, Customer creditor, bo
     }
 
     static Particulars in(Element transaction) {
+        var sums = new ArrayList<Sum>();
+        for (Element each : transaction.at("OrgnlIntrBkSttlmAmt")) sums.add(Sum.in(each));
+        for (Element each : transaction.at("OrgnlTxRef", "IntrBkSttlmAmt")) sums.add(Sum.in(each));
         return new Particulars(
-                Stream.of(transaction.at("OrgnlIntrBkSttlmAmt"), transaction.at("OrgnlTxRef", "IntrBkSttlmAmt"))
-                        .flatMap(List::stream)
-                        .map(Sum::in)
-                        .toList(),
+                List.copyOf(sums),
                 RouteTerms.customerAt(transaction, "OrgnlTxRef", "Dbtr"),
                 RouteTerms.customerAt(transaction, "OrgnlTxRef", "Cdtr"),
                 !(transaction.text("OrgnlIntrBkSttlmDt") + transaction.text("OrgnlTxRef", "IntrBkSttlmDt")).isEmpty()
@@ -51,12 +51,12 @@ public record Particulars(List<Sum> sums, Customer debtor, Customer creditor, bo
 
     /// For a message that moves no money, and so can be refused whole.
     void requirePlainAmounts() {
-        if (sums.stream().anyMatch(sum -> sum.amount == null))
+        if (!sums.isEmpty() && sums.stream().anyMatch(sum -> sum.amount == null))
             throw Pacs008.malformed(null, "OrgnlTxRef/IntrBkSttlmAmt is not a plain number such as 1250.00");
     }
 
     /// Unless it gives another amount than these minor units, or another currency than the ledger's.
     public boolean mayHaveAmount(long units, Genesis genesis) {
-        return sums.stream().allMatch(sum -> sum.is(units, genesis));
+        return sums.isEmpty() || sums.stream().allMatch(sum -> sum.is(units, genesis));
     }
 }

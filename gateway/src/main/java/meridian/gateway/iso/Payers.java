@@ -53,7 +53,15 @@ public record Payers(Genesis genesis, Roster roster, AgentView view) {
     }
 
     public boolean isDue(Identity identity) {
-        return !identity.day().isAfter(view.lastDay());
+        LocalDate last = view.lastDay();
+        return !identity.day().isAfter(last)
+                && !Identity.parsed(MessageReader.dayOf(identity.hiddenDate())).isAfter(last);
+    }
+
+    /// False if its date is hidden, and a copy that shows it is another bank's.
+    boolean agreeOnBothDays(Identity identity) {
+        return identity.hiddenDate().isEmpty()
+                || bankOf(identity.payerAgent(), Identity.parsed(identity.dayOfNames())) == bankOf(identity);
     }
 
     private List<AgentKey> keysOf(Agent agent) {

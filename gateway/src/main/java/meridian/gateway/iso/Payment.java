@@ -2,6 +2,7 @@ package meridian.gateway.iso;
 
 import java.time.Duration;
 import meridian.gateway.iso.Message.Transaction;
+import org.jspecify.annotations.Nullable;
 
 /// A transaction as it was written, and in this ledger's terms as far as it has any.
 ///
@@ -9,6 +10,7 @@ import meridian.gateway.iso.Message.Transaction;
 /// @param listedBank where the directory has the agent that pays. Likewise
 /// @param formerBank another than the payer at which a release up to 3.0.0 would have paid it. Likewise
 /// @param payeeBank likewise
+/// @param leeway null unless it may wait
 public record Payment(
         Message message,
         Transaction transaction,
@@ -16,7 +18,23 @@ public record Payment(
         int listedBank,
         int formerBank,
         int payeeBank,
-        Instruction instruction) {
+        Instruction instruction,
+        @Nullable Leeway leeway) {
+
+    public Payment with(Instruction other) {
+        return new Payment(message, transaction, payerBank, listedBank, formerBank, payeeBank, other, leeway);
+    }
+
+    /// With the deadline of its [Leeway], if it has one.
+    public Payment atLeisure() {
+        return leeway == null ? this : with(instruction.until(leeway.deadlineMs()));
+    }
+
+    /// Whether it could have had a [Leeway] by its date, under an earlier stamp.
+    public boolean mayHaveBeenDated() {
+        return transaction.route().haste() != Route.Haste.INSTANT
+                && transaction.period().fromMs() > 0;
+    }
     /// The deadline that it would have without the gateway's own limit for messages.
     public long ownDeadlineMs() {
         Period own = transaction.route().limit(transaction.period(), Duration.ZERO);

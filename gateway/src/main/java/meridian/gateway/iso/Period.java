@@ -21,10 +21,6 @@ import meridian.protocol.operation.Operation;
 /// @param isFromItsDate whether it begins with its settlement date, and not at a time of its own
 public record Period(long fromMs, long untilMs, long unclearFromMs, boolean isFromItsDate) {
     private static final String EARLIEST_OFFSET = "+14:00";
-    private static final Pattern OFFSET = Pattern.compile("(Z|[+-](0[0-9]|1[0-4]):[0-5][0-9])$");
-    /// So far from a text's end an offset may begin, with a line's end after it.
-    private static final int OFFSET_WITHIN = 8;
-
     private static final Pattern BEYOND_NANOS = Pattern.compile("(?<=\\.[0-9]{9})[0-9]+");
     private static final Pattern END_OF_DAY = Pattern.compile("T24:00:00(\\.0+)?(?=[Z+-]|$)");
     private static final Period ANY = new Period(Long.MIN_VALUE, Operation.NO_DEADLINE, Long.MAX_VALUE);
@@ -95,9 +91,19 @@ public record Period(long fromMs, long untilMs, long unclearFromMs, boolean isFr
         return midnight.toInstant(offset).toEpochMilli();
     }
 
+    /// That at its end, if it is one that a zone can have.
     private static Optional<ZoneOffset> offsetIn(String text) {
-        Matcher offset = OFFSET.matcher(text).region(Math.max(0, text.length() - OFFSET_WITHIN), text.length());
-        return offset.find() ? Optional.of(ZoneOffset.of(offset.group())) : Optional.empty();
+        if (text.endsWith("Z")) return Optional.of(ZoneOffset.UTC);
+        int at = text.length() - "+00:00".length();
+        if (UsualTime.fits(text, at, "+00:00") || UsualTime.fits(text, at, "-00:00")) {
+            int way = text.charAt(at) == '+' ? 1 : -1;
+            int hours = Integer.parseInt(text, at + 1, at + 3, 10);
+            int minutes = Integer.parseInt(text, at + 4, at + 6, 10);
+            return hours > 14 || minutes > 59
+                    ? Optional.empty()
+                    : Optional.of(ZoneOffset.ofHoursMinutes(way * hours, way * minutes));
+        }
+        return Optional.empty();
     }
 
     private static long millis(String dateTime) {

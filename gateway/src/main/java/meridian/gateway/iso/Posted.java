@@ -1,14 +1,13 @@
 package meridian.gateway.iso;
 
-import java.io.ByteArrayOutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.wire.Bytes;
-import org.apache.commons.io.output.ThresholdingOutputStream;
 
 /// A document whose messages may be of any type, each kept whole.
 ///
@@ -56,13 +55,11 @@ public record Posted(Document document, List<Element> payments, List<Other> othe
     /// @throws Invalid if they have none, or several
     public Kind kind() {
         if (!document.messages().isEmpty()) return Kind.PAYMENT;
-        List<Kind> kinds = document.unhandled().stream()
-                .map(each -> Kind.of(each.type()))
-                .distinct()
-                .toList();
+        var kinds = EnumSet.noneOf(Kind.class);
+        for (Document.Unhandled each : document.unhandled()) kinds.add(Kind.of(each.type()));
         if (others.isEmpty()) throw Pacs008.malformed(null, "the document holds no ISO 20022 message");
         if (kinds.size() > 1) throw new Invalid(MIXED, "send each type of message in a request of its own");
-        return kinds.getFirst();
+        return kinds.iterator().next();
     }
 
     /// With its pacs.009 or pacs.004 as its payments: see [Recast].
@@ -134,20 +131,14 @@ public record Posted(Document document, List<Element> payments, List<Other> othe
     /// Stops at the limit, since elements that have lost their prefixes can be a hundred times as long.
     private static byte[] write(
             String version, String namespace, Kind kind, List<Element> parts, int maxBytes, String limit) {
-        var bytes = new ByteArrayOutputStream(2048);
-        var bounded = new ThresholdingOutputStream(
-                maxBytes,
-                _ -> {
-                    throw new Invalid(413, "too_large", limit);
-                },
-                _ -> bytes);
+        var bytes = new Gathered(maxBytes, limit);
         try {
-            XmlOutput xml = XmlOutput.inNamespace(bounded, namespace).open(kind.root);
+            XmlOutput xml = XmlOutput.inNamespace(bytes, namespace).open(kind.root);
             for (Element part : parts) xml.copy(part, namespace);
             xml.finish();
         } catch (UncheckedIOException _) {
             throw Pacs008.malformed(null, "this " + version + " has a character that XML 1.0 cannot carry");
         }
-        return bytes.toByteArray();
+        return bytes.finish();
     }
 }

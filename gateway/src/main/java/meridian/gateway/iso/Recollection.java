@@ -16,4 +16,9 @@ public interface Recollection {
     default Settlement keep(Instruction sent, Settlement found) {
         return found;
     }
+
+    /// The same for a return. One that is paid is final only once its message is on two disks.
+    default Settlement keep(Return sent, Settlement found) {
+        return found;
+    }
 }

@@ -1,7 +1,7 @@
 package meridian.gateway.iso;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +16,12 @@ import org.codehaus.stax2.XMLStreamReader2;
 final class Recorder extends ShortNamespaces {
     private static final int MAX_ELEMENTS = 400_000;
 
-    private final ArrayDeque<Element> open = new ArrayDeque<>();
+    /// What the open elements hold so far. Before that of each but the outermost stand its attributes.
+    private final List<Object> parts = new ArrayList<>(32);
+
+    private int[] starts = new int[8];
+    private int depth;
+    private List<Object> outermost = List.of();
     private int elements;
 
     Recorder(XMLStreamReader2 xml) {
@@ -25,33 +30,67 @@ final class Recorder extends ShortNamespaces {
 
     /// The element at whose start the reader stands. It is whole once the reader has passed its end.
     Element keep() {
-        if (++elements > MAX_ELEMENTS)
-            throw new Invalid(413, "too_many_elements", "the document has too many elements; split it");
-        var element = new Element(
-                Objects.requireNonNullElse(getNamespaceURI(), ""), getLocalName(), attributes(), new ArrayList<>(1));
-        if (!open.isEmpty()) open.element().content().add(element);
-        open.push(element);
-        return element;
+        outermost = new ArrayList<>(2);
+        beginElement();
+        return element(attributes(), outermost);
     }
 
     @Override
     public int next() throws XMLStreamException {
         int event = super.next();
-        if (open.isEmpty()) return event;
+        if (depth == 0) return event;
         switch (event) {
-            case START_ELEMENT -> keep();
-            case END_ELEMENT -> dropLayout(open.pop().content());
-            case CHARACTERS, CDATA -> open.element().content().add(getText());
+            case START_ELEMENT -> {
+                parts.add(attributes());
+                beginElement();
+            }
+            case END_ELEMENT -> endElement();
+            case CHARACTERS, CDATA -> parts.add(getText());
             default -> {}
         }
         return event;
     }
 
-    private static void dropLayout(List<Object> content) {
-        for (Object part : content) {
-            if (part instanceof String text && !text.isBlank()) return;
+    private void beginElement() {
+        if (++elements > MAX_ELEMENTS)
+            throw new Invalid(413, "too_many_elements", "the document has too many elements; split it");
+        if (depth == starts.length) starts = Arrays.copyOf(starts, 2 * depth);
+        starts[depth++] = parts.size();
+    }
+
+    @SuppressWarnings("unchecked") // Its attributes were put there at its start.
+    private void endElement() {
+        int start = starts[--depth];
+        dropLayout(start);
+        List<Object> content = switch (parts.size() - start) {
+            case 0 -> List.of();
+            case 1 -> List.of(parts.get(start));
+            case 2 -> List.of(parts.get(start), parts.get(start + 1));
+            default -> Arrays.asList(parts.subList(start, parts.size()).toArray());
+        };
+        dropFrom(start);
+        if (depth == 0) outermost.addAll(content);
+        else parts.set(start - 1, element((Map<QName, String>) parts.get(start - 1), content));
+    }
+
+    private Element element(Map<QName, String> attributes, List<Object> content) {
+        return new Element(Objects.requireNonNullElse(getNamespaceURI(), ""), getLocalName(), attributes, content);
+    }
+
+    private void dropLayout(int start) {
+        if (parts.size() - start <= 1) return;
+        for (int i = start; i < parts.size(); i++) {
+            if (parts.get(i) instanceof String text && !text.isBlank()) return;
         }
-        if (content.size() > 1) content.removeIf(String.class::isInstance);
+        int end = start;
+        for (int i = start; i < parts.size(); i++) {
+            if (parts.get(i) instanceof Element child) parts.set(end++, child);
+        }
+        dropFrom(end);
+    }
+
+    private void dropFrom(int start) {
+        while (parts.size() > start) parts.removeLast();
     }
 
     /// Those of the schema instance name prefixes and files, which do not travel.

@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.gateway.iso.Message.References;
@@ -107,13 +108,17 @@ public record Return(
         return Identity.nameIn(name).isEmpty() ? markOf(transaction.identity().date()) : 0;
     }
 
-    /// Those of the returns that have its date, however they spell it. Empty if it has a `RtrId`.
-    public Set<Integer> marksOfTwins() {
-        if (mark() == 0) return Set.of();
-        String date = transaction.identity().date();
-        return Stream.concat(Stream.of(date), ZonedDates.spellingsOf(MessageReader.dayOf(date)))
+    /// Whether a return with that mark has no `RtrId` either, and may have its date, however they spell it. One with
+    /// no date may have any.
+    public IntPredicate marksOfTwins() {
+        if (mark() == 0) return _ -> false;
+        Identity identity = transaction.identity();
+        if (!identity.isDated()) return other -> other != 0;
+        Set<Integer> marks = Stream.concat(
+                        Stream.of("", identity.date()), ZonedDates.spellingsOf(identity.dayOfNames()))
                 .map(Return::markOf)
                 .collect(Collectors.toSet());
+        return marks::contains;
     }
 
     private static int markOf(String date) {

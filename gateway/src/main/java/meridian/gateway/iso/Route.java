@@ -14,7 +14,15 @@ public record Route(
         Agent payerAgent,
         Agent payeeAgent,
         boolean settlesElsewhere,
-        String instantSince) {
+        String instantSince,
+        Haste haste) {
+
+    /// What a transaction says of its urgency.
+    public enum Haste {
+        INSTANT,
+        UNMARKED,
+        NOT_URGENT
+    }
     /// SCT Inst gives 7 s for the answer, and has the payer refunded after 10 s.
     public static final Duration INSTANT_LIMIT = Duration.ofSeconds(7);
 

@@ -17,6 +17,7 @@ final class RouteTerms {
     static final String UNREADABLE = "(unreadable)";
     private static final String NOT_PROVIDED = "NOTPROVIDED";
     private static final String COVERED = "COVE";
+    private static final String NOT_URGENT = "NURG";
     private static final int MAX_LENGTH = 256;
 
     /// Some communities add a code of their own to SCT Inst's, as in `INSTNT01`.
@@ -52,10 +53,12 @@ final class RouteTerms {
 
     private static final Term METHOD = term("GrpHdr/SttlmInf/SttlmMtd");
     private static final Term GROUP_INSTRUMENT = coded("GrpHdr/PmtTpInf/LclInstrm");
+    private static final Term GROUP_LEVEL = term("GrpHdr/PmtTpInf/SvcLvl/Cd");
     private static final AgentTerms GROUP_INSTRUCTING = AgentTerms.at("GrpHdr/InstgAgt");
     private static final AgentTerms GROUP_INSTRUCTED = AgentTerms.at("GrpHdr/InstdAgt");
     private static final int FIRST_OF_TRANSACTION = BY_PATH.size();
     private static final Term INSTRUMENT = coded("CdtTrfTxInf/PmtTpInf/LclInstrm");
+    private static final Term LEVEL = term("CdtTrfTxInf/PmtTpInf/SvcLvl/Cd");
     private static final Term ACCEPTED = term("CdtTrfTxInf/AccptncDtTm", "CdtTrfTxInf/AddtlDtTm/AccptncDtTm");
     private static final AgentTerms INSTRUCTING = AgentTerms.at("CdtTrfTxInf/InstgAgt");
     private static final AgentTerms INSTRUCTED = AgentTerms.at("CdtTrfTxInf/InstdAgt");
@@ -138,7 +141,10 @@ final class RouteTerms {
         String text = Content.normalised(written);
         if (text.length() > MAX_LENGTH) text = UNREADABLE;
         if (text.isEmpty()) return;
-        texts[term.slot] = text(term).isEmpty() || text(term).equals(text) ? text : UNREADABLE;
+        // A payment may have several service levels.
+        if (term.equals(LEVEL) || term.equals(GROUP_LEVEL))
+            texts[term.slot] = text(term).equals(NOT_URGENT) ? NOT_URGENT : text;
+        else texts[term.slot] = text(term).isEmpty() || text(term).equals(text) ? text : UNREADABLE;
     }
 
     /// Of the transaction that has just been read, whose terms it then forgets.
@@ -158,9 +164,15 @@ final class RouteTerms {
                 settling(INSTRUCTING, GROUP_INSTRUCTING, payer),
                 settling(INSTRUCTED, GROUP_INSTRUCTED, payee),
                 text(METHOD).equalsIgnoreCase(COVERED),
-                isInstant ? text(ACCEPTED) : "");
+                isInstant ? text(ACCEPTED) : "",
+                isInstant ? Route.Haste.INSTANT : haste());
         Arrays.fill(texts, FIRST_OF_TRANSACTION, texts.length, "");
         return route;
+    }
+
+    private Route.Haste haste() {
+        String level = text(LEVEL).isEmpty() ? text(GROUP_LEVEL) : text(LEVEL);
+        return level.equals(NOT_URGENT) ? Route.Haste.NOT_URGENT : Route.Haste.UNMARKED;
     }
 
     private Agent settling(AgentTerms own, AgentTerms group, Customer customer) {

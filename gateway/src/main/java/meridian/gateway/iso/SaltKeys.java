@@ -82,6 +82,12 @@ public final class SaltKeys {
         return null;
     }
 
+    /// From which the ids follow that mark what a token's sum for a day has counted.
+    public Hash keyOfSum(String token, int day) {
+        return Sha256.of(
+                "daily-sum/1", out -> out.put(sealing.secret).text(token).u32(day));
+    }
+
     /// One for each secret, to encrypt the copy of a message that has this name. The first is that of new ones.
     public List<Hash> keysOfCopy(String name) {
         return Stream.concat(Stream.of(sealing), keys.stream())

@@ -168,8 +168,7 @@ public record Seal(Reference reference, String salt, int mask, long checkKey) {
     }
 
     private static boolean hasTag(Reference stored, byte kind) {
-        String hex = stored.hex();
-        return hex.length() >= 2 * Reference.MAX_BYTES && HexFormat.fromHexDigits(hex, 0, 2) == kind;
+        return stored.size() >= Reference.MAX_BYTES && stored.byteAt(0) == kind;
     }
 
     private Reference tagged(byte kind, int number) {
@@ -192,8 +191,8 @@ public record Seal(Reference reference, String salt, int mask, long checkKey) {
     }
 
     private static int versionByteIn(Reference stored) {
-        byte[] bytes = stored.bytes();
-        return bytes[0] == VERSIONED || bytes[0] == ACCEPTED || isNamed(stored) ? Byte.toUnsignedInt(bytes[1]) : 0;
+        byte tag = stored.byteAt(0);
+        return tag == VERSIONED || tag == ACCEPTED || isNamed(stored) ? Byte.toUnsignedInt(stored.byteAt(1)) : 0;
     }
 
     /// Whether a stored seal is this one, be it a transfer's or a rejection's.
@@ -210,8 +209,7 @@ public record Seal(Reference reference, String salt, int mask, long checkKey) {
 
     /// Of a stored seal. Empty for a transfer's, and for a rejection from before 3.0.0.
     static Optional<Obstacle> reasonIn(Reference stored) {
-        byte[] bytes = stored.bytes();
-        return bytes[0] == REJECTION ? Obstacle.numbered(bytes[1]) : Optional.empty();
+        return stored.byteAt(0) == REJECTION ? Obstacle.numbered(stored.byteAt(1)) : Optional.empty();
     }
 
     /// Whether a reference was made of this content and this salt.

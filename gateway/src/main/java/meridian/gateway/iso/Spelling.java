@@ -26,13 +26,31 @@ record Spelling(String firm, String rest) {
     private static final Set<String> DECIMALS = Set.of("CntPerPrd", "SeqNb");
     private static final String ANY_DAY = "2000-01-01T";
 
-    /// Null if it is only text. The names in ISO 20022 tell the type.
-    static @Nullable Spelling of(String element, String text) {
-        if (element.endsWith("Dt") || element.endsWith("Tm") || element.startsWith("DtOf") || element.equals("Yr"))
-            return ofTime(text);
-        if (element.endsWith("Ind")) return ofBoolean(text);
-        if (element.endsWith("Rate") || DECIMALS.contains(element)) return ofDecimal(text);
-        return element.equals("ElctrncSgntr") ? new Spelling(text.replace(" ", ""), "") : null;
+    /// The names in ISO 20022 tell an element's.
+    enum Type {
+        TEXT,
+        TIME,
+        BOOLEAN,
+        NUMBER,
+        SIGNATURE;
+
+        static Type of(String name) {
+            if (name.endsWith("Dt") || name.endsWith("Tm") || name.startsWith("DtOf") || name.equals("Yr")) return TIME;
+            if (name.endsWith("Ind")) return BOOLEAN;
+            if (name.endsWith("Rate") || DECIMALS.contains(name)) return NUMBER;
+            return name.equals("ElctrncSgntr") ? SIGNATURE : TEXT;
+        }
+    }
+
+    /// Null if it is only text.
+    static @Nullable Spelling of(Type type, String text) {
+        return switch (type) {
+            case TEXT -> null;
+            case TIME -> ofTime(text);
+            case BOOLEAN -> ofBoolean(text);
+            case NUMBER -> ofDecimal(text);
+            case SIGNATURE -> new Spelling(text.replace(" ", ""), "");
+        };
     }
 
     /// For an element of another schema, where `007` may be a number or a name.

@@ -28,13 +28,15 @@ record Timetable(
 
     /// @param deadlineMs in ledger time
     /// @param isClear false if one of its times cannot be read
-    record Slot(boolean isDue, long deadlineMs, boolean isClear) {}
+    /// @param isDatedLater whether it is due only after its message was made, which a resend does not change
+    record Slot(boolean isDue, long deadlineMs, boolean isClear, boolean isDatedLater) {}
 
     /// By its written times alone, with no limit.
     Slot asWritten(Transaction transaction) {
         long nowMs = nowFor(transaction.identity());
         Period written = transaction.period();
-        return new Slot(hasCome(dueMs(transaction, nowMs), nowMs), written.untilMs(), nowMs < written.unclearFromMs());
+        return new Slot(
+                hasCome(dueMs(transaction, nowMs), nowMs), written.untilMs(), nowMs < written.unclearFromMs(), false);
     }
 
     Slot of(Transaction transaction) {
@@ -43,10 +45,13 @@ record Timetable(
         Period limited = transaction.route().limit(Period.from(dueMs), limit);
         long untilMs = limited.untilMs();
         boolean isClear = nowMs < limited.unclearFromMs();
+        boolean isDue = hasCome(dueMs, nowMs);
+        boolean isDatedLater = !isDue;
         if (byBank != null) {
             OptionalLong startMs = byBank.startOf(transaction.identity(), nowMs);
             untilMs = Math.min(untilMs, Math.max(startMs.orElse(nowMs), dueMs) + limit.toMillis());
             isClear &= startMs.isPresent();
+            isDatedLater |= dueMs > startMs.orElse(nowMs);
         }
         long leadMs = ledgerMs() - nowMs;
         Period written = transaction.period();
@@ -58,7 +63,31 @@ record Timetable(
             long lastMs = written.untilMs() <= nowMs ? Long.MIN_VALUE : dueMs + limit.toMillis();
             deadlineMs = Math.min(deadlineMs, Math.max(lastMs, ledgerMs() - 1));
         }
-        return new Slot(hasCome(dueMs, nowMs), deadlineMs, isClear && nowMs < written.unclearFromMs());
+        return new Slot(isDue, deadlineMs, isClear && nowMs < written.unclearFromMs(), isDatedLater);
+    }
+
+    /// Null unless it travels between banks and may wait.
+    @Nullable
+    Leeway leewayOf(Message message, Transaction transaction, Slot slot) {
+        Route.Haste haste = transaction.route().haste();
+        boolean mayAlwaysWait =
+                haste == Route.Haste.NOT_URGENT || message.version().startsWith(Kind.BANK_TRANSFER.type());
+        if (byBank == null || !(mayAlwaysWait || (slot.isDatedLater && haste != Route.Haste.INSTANT))) return null;
+        long nowMs = nowFor(transaction.identity());
+        long dueMs = dueMs(transaction, nowMs);
+        long writtenMs = Math.min(
+                transaction.period().untilMs(),
+                transaction.route().limit(Period.from(dueMs), limit).untilMs());
+        ClosingTime closing = payers.roster().parameters().calendar().closing();
+        if (!slot.isDue && closing != null && transaction.period().isFromItsDate())
+            dueMs = Math.min(
+                    dueMs, closing.millisOn(transaction.identity().day().minusDays(1)));
+        // As with an instant payment, a resend has the same deadline, and a ledger that is ahead takes no time away.
+        long fromMs =
+                Math.max(dueMs, byBank.startOf(transaction.identity(), nowMs).orElse(nowMs));
+        long waitMs = Leeway.LONGEST_WAIT.toMillis() + Math.max(0, ledgerMs() - nowMs - AGREEING_MS);
+        long lastMs = fromMs + Math.min(waitMs, Long.MAX_VALUE - fromMs);
+        return new Leeway(slot.isDue ? 0 : dueMs, Math.min(writtenMs, lastMs), !mayAlwaysWait);
     }
 
     /// The present, by whichever clock this sender agrees with.

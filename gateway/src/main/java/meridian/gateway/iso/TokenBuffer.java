@@ -7,7 +7,9 @@ import java.util.List;
 
 /// Gathers short texts in UTF-8 on their way into some digests.
 final class TokenBuffer {
-    private final byte[] bytes = new byte[256];
+    /// Most transactions fit, so that each digest is called once.
+    private final byte[] bytes = new byte[2048];
+
     private final List<MessageDigest> digests;
     private int size;
 
@@ -16,32 +18,41 @@ final class TokenBuffer {
         this.digests = digests;
     }
 
-    TokenBuffer addAscii(char character) {
-        if (size == bytes.length) flush();
-        bytes[size++] = (byte) character;
+    /// Begins a token of this kind with a zero, which no version of XML allows in a name or a text.
+    TokenBuffer begin(char kind) {
+        if (bytes.length - size < 2) flush();
+        bytes[size++] = 0;
+        bytes[size++] = (byte) kind;
         return this;
     }
 
+    void add(byte[] encoded) {
+        if (encoded.length > bytes.length - size) flush();
+        if (encoded.length > bytes.length) {
+            update(encoded, encoded.length);
+        } else {
+            System.arraycopy(encoded, 0, bytes, size, encoded.length);
+            size += encoded.length;
+        }
+    }
+
     void add(String text) {
-        if (text.length() > bytes.length - size) flush();
-        if (text.length() <= bytes.length && isAddedAsAscii(text)) return;
-        flush();
-        byte[] encoded = text.getBytes(UTF_8);
-        update(encoded, encoded.length);
+        if (text.length() > bytes.length - size || !isAddedAsAscii(text)) add(text.getBytes(UTF_8));
     }
 
     private boolean isAddedAsAscii(String text) {
-        int all = 0;
-        for (int i = 0; i < text.length(); i++) {
-            all |= text.charAt(i);
-            bytes[size + i] = (byte) text.charAt(i);
+        int length = text.length();
+        for (int i = 0; i < length; i++) {
+            char next = text.charAt(i);
+            if (next >= 0x80) return false;
+            bytes[size + i] = (byte) next;
         }
-        if (all < 0x80) size += text.length();
-        return all < 0x80;
+        size += length;
+        return true;
     }
 
     void flush() {
-        update(bytes, size);
+        if (size > 0) update(bytes, size);
         size = 0;
     }
 

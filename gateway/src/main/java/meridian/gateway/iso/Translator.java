@@ -132,7 +132,8 @@ public record Translator(
                 listedBank,
                 wasAnothers ? formerBank : Payers.NONE,
                 routed.payeeBank(),
-                instruction);
+                instruction,
+                timetable().leewayOf(message, transaction, slot));
     }
 
     /// What stops a transaction, whatever its accounts are.

@@ -54,8 +54,8 @@ final class UsualTime {
     }
 
     /// @param form has a zero for each digit
-    private static boolean fits(String text, int at, String form) {
-        if (text.length() - at < form.length()) return false;
+    static boolean fits(String text, int at, String form) {
+        if (at < 0 || text.length() - at < form.length()) return false;
         for (int i = 0; i < form.length(); i++) {
             char found = text.charAt(at + i);
             if (form.charAt(i) == '0' ? !isDigit(found) : found != form.charAt(i)) return false;
@@ -63,7 +63,7 @@ final class UsualTime {
         return true;
     }
 
-    private static boolean isDigit(char character) {
+    static boolean isDigit(char character) {
         return character >= '0' && character <= '9';
     }
 

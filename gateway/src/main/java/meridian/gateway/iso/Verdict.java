@@ -21,6 +21,9 @@ public record Verdict(String status, String code, String detail) {
 
     public static final Verdict PAID = new Verdict(SETTLED, "", "");
 
+    /// By a cancel that seals nothing, and so ends every text under its id alike.
+    public static final Verdict CANCELLED = new Verdict(REJECTED, "DS02", "cancelled");
+
     public static Verdict rejected(String code, String detail) {
         return new Verdict(REJECTED, code, detail);
     }
@@ -43,7 +46,7 @@ public record Verdict(String status, String code, String detail) {
         return of(Answer.uncertified(Status.of(outcome), reason));
     }
 
-    static Verdict of(Answer answer) {
+    public static Verdict of(Answer answer) {
         if (answer.status() == Status.CANCELLED && answer.reason().startsWith(byPayee("")))
             return rejected(answer.reason().substring(byPayee("").length()), BY_PAYEE);
         return switch (answer.status()) {
@@ -53,7 +56,7 @@ public record Verdict(String status, String code, String detail) {
                 Obstacle.labelled(answer.reason())
                         .filter(Obstacle::canReject)
                         .map(obstacle -> new Verdict(REJECTED, obstacle.code(), obstacle.label()))
-                        .orElse(new Verdict(REJECTED, "DS02", "cancelled"));
+                        .orElse(CANCELLED);
             case CONFLICT -> new Verdict(REJECTED, "AM05", answer.reason());
             // A refusal speaks only of one attempt, so it is no rejection.
             case PENDING, REFUSED, UNKNOWN, INVALID, EXPIRED -> new Verdict(PENDING, "", answer.reason());

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import meridian.gateway.iso.Message.References;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.Vocabulary;
@@ -72,8 +71,11 @@ final class VerdictReader {
     }
 
     private static String codeIn(Element said, String name) {
-        if (said.at(name).stream().allMatch(each -> each.children().isEmpty())) return said.text(name);
-        throw Pacs008.malformed(null, name + " holds an element, and not just a code such as ACCP");
+        for (Element each : said.at(name)) {
+            if (!each.children().isEmpty())
+                throw Pacs008.malformed(null, name + " holds an element, and not just a code such as ACCP");
+        }
+        return said.text(name);
     }
 
     /// A group speaks for a transaction only if that names the group's message, or names none beside one group.
@@ -86,7 +88,8 @@ final class VerdictReader {
                 ? byMessage.getOrDefault(messageOf(named), NOTHING)
                 : groups.size() == 1 ? groups.getFirst() : NOTHING;
         Element original = namesMessage || messageOf(group).isEmpty() ? named : group;
-        boolean areOfPayments = Stream.of(named, group).allMatch(each -> Kind.PAYMENT.mayBe(each.text("OrgnlMsgNmId")));
+        boolean areOfPayments =
+                Kind.PAYMENT.mayBe(named.text("OrgnlMsgNmId")) && Kind.PAYMENT.mayBe(group.text("OrgnlMsgNmId"));
         String ofGroup = areOfPayments ? statusOf(group) : "";
         String own = codeIn(said, "TxSts");
         String status = own.isEmpty() ? ofGroup : own;
@@ -109,12 +112,17 @@ final class VerdictReader {
                 stance == Stance.NO && reason.isEmpty() ? NO_REASON_GIVEN : reason,
                 type,
                 MessageReader.dayOf(said.text("OrgnlTxRef", "IntrBkSttlmDt")),
-                Stream.of("InstgAgt", "InstdAgt")
-                        .flatMap(role -> RouteTerms.settlingAgent(said, header, role).stream())
-                        .toList(),
+                agentsOf(said),
                 particulars,
                 groupSize,
                 "");
+    }
+
+    private List<Agent> agentsOf(Element said) {
+        var agents = new ArrayList<Agent>();
+        RouteTerms.settlingAgent(said, header, "InstgAgt").ifPresent(agents::add);
+        RouteTerms.settlingAgent(said, header, "InstdAgt").ifPresent(agents::add);
+        return List.copyOf(agents);
     }
 
     /// One that cannot be read keeps the names that can, since it objects to what they name.
@@ -192,6 +200,7 @@ final class VerdictReader {
                 throw Pacs008.malformed(null, "StsRsnInf/Rsn/Cd is up to four capitals and digits, such as AC04");
             if (!own.isEmpty()) return Seal.isCode(own) ? own : Verdict.SEE_DETAIL;
         }
+        if (said.at("StsRsnInf").isEmpty()) return "";
         boolean hasOneInAnotherShape = said.at("StsRsnInf").stream()
                 .flatMap(each -> each.children().stream())
                 .anyMatch(each -> !BESIDE_A_REASON.contains(each.name()) && saysAnything(each));

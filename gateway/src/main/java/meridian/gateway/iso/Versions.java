@@ -3,8 +3,6 @@ package meridian.gateway.iso;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// How the elements of a transaction differ between the schemas of pacs.008, from version 2 to 14.
@@ -14,7 +12,6 @@ final class Versions {
 
     /// Stands for the version of a message with no namespace.
     static final int UNSTATED = 0xFF;
-    private static final Pattern NUMBER = Pattern.compile("\\.(0[1-9]|[1-9][0-9])$");
 
     record Renaming(String before, String after, int version) {
         String in(int era) {
@@ -47,23 +44,27 @@ final class Versions {
 
     private Versions() {}
 
+    static List<Renaming> renamedIn(String parent) {
+        return RENAMED.getOrDefault(parent, List.of());
+    }
+
+    static Set<String> reshapedIn(String parent) {
+        return RESHAPED.getOrDefault(parent, Set.of());
+    }
+
     /// Null if all versions have this name.
-    static @Nullable Renaming renaming(String parent, String name) {
-        List<Renaming> all = RENAMED.get(parent);
-        if (all == null) return null;
-        for (Renaming each : all) {
+    static @Nullable Renaming renaming(ElementName parent, String name) {
+        for (int i = 0; i < parent.renamedChildren.size(); i++) {
+            Renaming each = parent.renamedChildren.get(i);
             if (each.before.equals(name) || each.after.equals(name)) return each;
         }
         return null;
     }
 
-    static boolean isReshaped(String parent, String name) {
-        return RESHAPED.getOrDefault(parent, Set.of()).contains(name);
-    }
-
     /// One byte that is not 0, for a text such as `pacs.008.001.08`.
     static int numberOf(String version) {
-        Matcher number = NUMBER.matcher(version);
-        return number.find() ? Integer.parseInt(number.group(1)) : UNSTATED;
+        int at = version.length() - ".00".length();
+        int number = UsualTime.fits(version, at, ".00") ? Integer.parseInt(version, at + 1, version.length(), 10) : 0;
+        return number == 0 ? UNSTATED : number;
     }
 }

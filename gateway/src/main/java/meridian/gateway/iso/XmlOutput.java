@@ -44,25 +44,43 @@ final class XmlOutput {
         void run() throws XMLStreamException;
     }
 
+    // These three run for every element, so they make no step.
     XmlOutput open(String name) {
-        return write(() -> xml.writeStartElement(name));
+        try {
+            xml.writeStartElement(name);
+            return this;
+        } catch (XMLStreamException e) {
+            throw failure(e);
+        }
     }
 
     XmlOutput close() {
-        return write(xml::writeEndElement);
+        try {
+            xml.writeEndElement();
+            return this;
+        } catch (XMLStreamException e) {
+            throw failure(e);
+        }
+    }
+
+    private XmlOutput characters(String text) {
+        try {
+            xml.writeCharacters(text);
+            return this;
+        } catch (XMLStreamException e) {
+            throw failure(e);
+        }
     }
 
     /// Writes nothing for empty text, which no element may have.
     XmlOutput text(String name, String text) {
-        return text.isEmpty()
-                ? this
-                : open(name).write(() -> xml.writeCharacters(text)).close();
+        return text.isEmpty() ? this : open(name).characters(text).close();
     }
 
     /// Writes `text` inside the last of some nested elements.
     XmlOutput nested(String[] path, String text) {
         for (String name : path) open(name);
-        write(() -> xml.writeCharacters(text));
+        characters(text);
         for (int i = 0; i < path.length; i++) close();
         return this;
     }
@@ -82,16 +100,15 @@ final class XmlOutput {
 
     /// @param around the namespace of the element that is open
     void copy(Element element, String around) {
-        open(element.name())
-                .write(() -> {
-                    if (!element.namespace().equals(around)) xml.writeDefaultNamespace(element.namespace());
-                    if (!element.attributes().isEmpty()) copyAttributes(element);
-                    for (Object part : element.content()) {
-                        if (part instanceof Element child) copy(child, element.namespace());
-                        else xml.writeCharacters(part.toString());
-                    }
-                })
-                .close();
+        open(element.name());
+        if (!element.namespace().equals(around)) write(() -> xml.writeDefaultNamespace(element.namespace()));
+        if (!element.attributes().isEmpty()) write(() -> copyAttributes(element));
+        List<Object> content = element.content();
+        for (int i = 0; i < content.size(); i++) {
+            if (content.get(i) instanceof Element child) copy(child, element.namespace());
+            else characters(content.get(i).toString());
+        }
+        close();
     }
 
     private void copyAttributes(Element element) throws XMLStreamException {
@@ -106,7 +123,7 @@ final class XmlOutput {
 
     /// Line ends between records let people and line-based tools find their way in a large file.
     XmlOutput newLine() {
-        return write(() -> xml.writeCharacters("\n"));
+        return characters("\n");
     }
 
     /// Closes all open elements, but not the stream. After a failure it is not called, so that a part is not

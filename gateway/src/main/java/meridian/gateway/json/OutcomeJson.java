@@ -89,7 +89,10 @@ public final class OutcomeJson {
         return switch (answer.status()) {
             case APPLIED, DECLINED, CANCELLED -> 200;
             case PENDING -> 202;
-            case REFUSED, UNKNOWN -> answer.reason().equals(Reasons.OVERLOADED) ? 429 : 503;
+            case REFUSED, UNKNOWN -> {
+                if (Reasons.isLimit(answer.reason())) yield 403;
+                yield answer.reason().equals(Reasons.OVERLOADED) ? 429 : 503;
+            }
             case CONFLICT -> 409;
             case EXPIRED -> 410;
             case INVALID -> 400;

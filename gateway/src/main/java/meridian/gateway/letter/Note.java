@@ -27,39 +27,51 @@ public sealed interface Note extends Writable {
             .with(6, Noted.class, in -> new Noted(Ticket.Ref.read(in), in.oneOf(Reach.values()), readDisk(in)))
             .with(7, Copy.class, in -> new Copy(in.u16(), Notice.read(in)))
             .with(8, Copied.class, in -> new Copied(in.u16(), Ticket.Ref.read(in), readDisk(in)))
-            .with(9, Reading.class, in -> new Reading(Ticket.Ref.read(in)));
+            .with(9, Reading.class, in -> new Reading(Ticket.Ref.read(in)))
+            .with(20, Mirrored.class, in -> new Mirrored(new Bytes(in.raw(in.remaining()))));
 
     /// From the payer: a message with one transaction, and what the payee needs to work out its seal.
     ///
     /// @param hasLongRef is written only if it is true, which takes version 4 of the rules
-    record Offer(UUID id, int keyId, Bytes salt, long deadlineMs, Bytes voucher, Bytes xml, boolean hasLongRef)
+    /// @param mayWait whether its payer may keep it waiting. That takes version 5, and a long ref
+    record Offer(
+            UUID id,
+            int keyId,
+            Bytes salt,
+            long deadlineMs,
+            Bytes voucher,
+            Bytes xml,
+            boolean hasLongRef,
+            boolean mayWait)
             implements Note {
         /// With its tag and a long ref.
         private static final int BYTES_AROUND_XML = 34 + Seal.SALT_BYTES + Ticket.VOUCHER_BYTES;
 
+        private static final int LONG_REF = 1;
+        private static final int MAY_WAIT = 2;
+
+        public Offer(UUID id, int keyId, Bytes salt, long deadlineMs, Bytes voucher, Bytes xml, boolean hasLongRef) {
+            this(id, keyId, salt, deadlineMs, voucher, xml, hasLongRef, false);
+        }
+
         static Offer read(Reader in) {
             UUID id = Ticket.readId(in);
             int keyId = in.u16() << Short.SIZE | in.u16();
-            return new Offer(
-                    id,
-                    keyId,
-                    new Bytes(in.raw(Seal.SALT_BYTES)),
-                    in.u64(),
-                    new Bytes(in.raw(Ticket.VOUCHER_BYTES)),
-                    new Bytes(in.bytes(in.remaining())),
-                    in.remaining() > 0 && readMark(in));
-        }
-
-        private static boolean readMark(Reader in) {
-            MalformedException.require(in.bool(), "an offer with a short ref ends with its message");
-            return true;
+            var salt = new Bytes(in.raw(Seal.SALT_BYTES));
+            long deadlineMs = in.u64();
+            var voucher = new Bytes(in.raw(Ticket.VOUCHER_BYTES));
+            var xml = new Bytes(in.bytes(in.remaining()));
+            if (in.remaining() == 0) return new Offer(id, keyId, salt, deadlineMs, voucher, xml, false);
+            int mark = in.u8();
+            MalformedException.require(mark == LONG_REF || mark == MAY_WAIT, "an offer's mark is 1 or 2");
+            return new Offer(id, keyId, salt, deadlineMs, voucher, xml, true, mark == MAY_WAIT);
         }
 
         @Override
         public void write(Writer out) {
             Ticket.writeId(out, id).u16(keyId >>> Short.SIZE).u16(keyId & 0xFFFF);
             out.raw(salt.array()).u64(deadlineMs).raw(voucher.array()).put(xml);
-            if (hasLongRef) out.bool(true);
+            if (hasLongRef) out.u8(mayWait ? MAY_WAIT : LONG_REF);
         }
     }
 
@@ -80,6 +92,7 @@ public sealed interface Note extends Writable {
     }
 
     /// From the payer: where the ledger has used an offer's id. It is only a hint, and the payee fetches the receipt.
+    /// From version 5 of the rules it also says where a [Notice]'s credit is, which may be forgotten.
     ///
     /// @param pass for that receipt. It is given, and written, only under version 4 of the rules
     record Unpaid(Ticket.Ref ref, long height, int index, long pass) implements Note {
@@ -179,6 +192,14 @@ public sealed interface Note extends Writable {
         @Override
         public void write(Writer out) {
             writeDisk(out.u16(receiver).put(ref), disk);
+        }
+    }
+
+    /// Between the mirrors of one bank's gateways. It goes only to one that has shown that it has a mirror.
+    record Mirrored(Bytes word) implements Note {
+        @Override
+        public void write(Writer out) {
+            out.raw(word.array());
         }
     }
 

@@ -16,6 +16,7 @@ import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /// A payee's word on one offer. Its gateway signs the root of all that it says in a tick, and gives each payer a path.
 public record SignedVerdict(Word word, TreePath path, Stamp stamp) implements Writable {
@@ -24,9 +25,30 @@ public record SignedVerdict(Word word, TreePath path, Stamp stamp) implements Wr
     /// @param code the reason of a rejection, or empty
     /// @param account the number of the one to credit, or 0 in a rejection
     /// @param payByMs the ledger time at which an acceptance ends, or 0 in a rejection
-    public record Word(Ticket.Ref ref, String code, long account, long payByMs) implements Writable {
+    /// @param sight of an acceptance under version 5 of the rules. Null in any other word
+    public record Word(
+            Ticket.Ref ref,
+            String code,
+            long account,
+            long payByMs,
+            @Nullable Sight sight) implements Writable {
+        /// Stands in place of an acceptance's empty code if a sight follows. No earlier release can read it.
+        private static final String SIGHTED = "+";
+
+        public Word {
+            if (sight != null && !code.isEmpty()) throw new IllegalArgumentException("a rejection has no sight");
+        }
+
+        public Word(Ticket.Ref ref, String code, long account, long payByMs) {
+            this(ref, code, account, payByMs, null);
+        }
+
         static Word read(Reader in) {
-            var word = new Word(Ticket.Ref.read(in), in.text(4), in.u64(), in.u64());
+            var ref = Ticket.Ref.read(in);
+            String code = in.text(4);
+            Word word = code.equals(SIGHTED)
+                    ? new Word(ref, "", in.u64(), in.u64(), new Sight(in.u64(), in.i64()))
+                    : new Word(ref, code, in.u64(), in.u64());
             MalformedException.require(word.accepts() || Seal.isCode(word.code), "a reason is capitals and digits");
             MalformedException.require(word.account <= AccountId.MAX_NUMBER, "no account has this number");
             return word;
@@ -38,9 +60,16 @@ public record SignedVerdict(Word word, TreePath path, Stamp stamp) implements Wr
 
         @Override
         public void write(Writer out) {
-            out.put(ref).text(code).u64(account).u64(payByMs);
+            out.put(ref).text(sight == null ? code : SIGHTED).u64(account).u64(payByMs);
+            if (sight != null) out.u64(sight.seen).i64(sight.branch);
         }
     }
+
+    /// How far the payee had looked for a copy of the payment. The ledger looks from there on.
+    ///
+    /// @param seen the height through which the payee's gateway had every credit
+    /// @param branch on which that height lies, by the same proof
+    public record Sight(long seen, long branch) {}
 
     /// What is signed.
     public record Root(int payee, TreeRoot words) implements Signable {

@@ -52,7 +52,7 @@ public record AccountFloor(String bank, long number, String amount) {
         return bank + "-" + number;
     }
 
-    long minorUnits(int decimals) {
+    public long minorUnits(int decimals) {
         try {
             return Amount.parseBalance(amount, decimals);
         } catch (IllegalArgumentException e) {

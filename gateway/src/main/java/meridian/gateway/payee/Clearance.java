@@ -1,13 +1,17 @@
 package meridian.gateway.payee;
 
+import java.util.List;
 import meridian.gateway.letter.Ticket;
 import meridian.gateway.store.Seen;
-/// Answers one question for a shard: may this acceptance leave? It says yes only when no rival of the offer can be
-/// paid beside it. By then the shard has been sent every credit that would stop the offer. It belongs to the
-/// shard's loop.
 
+/// Answers one question for a shard: may this acceptance leave? It says yes only when no rival of the offer can be
+/// paid beside it. By then the shard has been sent every credit that would stop the offer, and that the ledger would
+/// not find by itself. It belongs to the shard's loop.
 interface Clearance {
-    /// Its yes comes in a later turn, to the listener that it was made with. It may be asked again after that.
+    /// The offer may be asked about soon.
+    void expect(OfferTerms offer);
+
+    /// Its yes comes from a [#flush]. It may be asked again after that.
     void ask(OfferTerms offer);
 
     /// The offer needs no answer any more.
@@ -19,6 +23,6 @@ interface Clearance {
     /// An offer that any of the bank's gateways may have cleared has ended unpaid.
     void release(Ticket unpaid);
 
-    /// Does what the turn has asked for.
-    void flush();
+    /// Does what the turn has asked for, and gives the offers whose acceptances may leave now.
+    List<OfferTerms> flush();
 }

@@ -14,6 +14,13 @@ final class Listing {
     OfferStage stage;
     boolean wasHandedOut;
 
+    /// The one that the record of payments has had with the offer.
+    @Nullable
+    AccountId recordedAccount;
+
+    /// Whether a copy with a later deadline has taken its place.
+    boolean isSucceeded;
+
     /// With the verdict that the hub has taken, which the shard's next stage will have too.
     private @Nullable Consent heard;
 
@@ -25,7 +32,9 @@ final class Listing {
     /// Goes on where a copy with an earlier deadline left off.
     void succeed(Listing earlier) {
         wasHandedOut = earlier.wasHandedOut;
+        recordedAccount = earlier.recordedAccount;
         heard = earlier.heard;
+        earlier.isSucceeded = true;
     }
 
     /// Of one that [#isWaiting].
@@ -74,12 +83,28 @@ final class Listing {
                 "");
     }
 
+    /// Of one that is over. With no outcome, it is what its payer was told here, or was left to conclude.
+    Verdict ending() {
+        if (stage instanceof OfferStage.Ended(var _, Fate fate)) return fate.verdict();
+        return consent().isRejection()
+                ? Verdict.rejected(consent().code(), "rejected_by_payee")
+                : Verdict.rejected("AB05", "payee_silent");
+    }
+
     private Verdict verdict(@Nullable Fate fate) {
         Consent consent = consent();
         if (fate == null)
             return Verdict.pending(consent.isOpen() ? "no_verdict" : consent.isAcceptance() ? "accepted" : "rejected");
-        AccountId account = consent.account();
-        boolean isElsewhere = fate.isCredit() && account != null && !account.equals(fate.account());
-        return isElsewhere ? new Verdict(fate.verdict().status(), "", "paid_to_another_account") : fate.verdict();
+        if (!fate.isCredit()) return fate.verdict();
+        if (consent.said() == Consent.Said.REJECTED)
+            return new Verdict(fate.verdict().status(), "", Fate.THOUGH_REJECTED);
+        return isPaidElsewhere(fate)
+                ? new Verdict(fate.verdict().status(), "", Fate.TO_ANOTHER_ACCOUNT)
+                : fate.verdict();
+    }
+
+    boolean isPaidElsewhere(Fate credit) {
+        AccountId account = account();
+        return account != null && !account.equals(credit.account());
     }
 }

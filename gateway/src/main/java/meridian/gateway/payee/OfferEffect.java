@@ -18,7 +18,7 @@ sealed interface OfferEffect {
     record Remember(Fate fate) implements OfferEffect {}
 
     /// Store its parties and identifiers, for its returns.
-    record KeepGist() implements OfferEffect {}
+    record KeepGist(Fate credit) implements OfferEffect {}
 
     /// Tell the [Clearance] that it can no longer be paid.
     record Release() implements OfferEffect {}

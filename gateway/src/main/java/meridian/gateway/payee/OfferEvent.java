@@ -1,6 +1,7 @@
 package meridian.gateway.payee;
 
 import java.util.List;
+import meridian.gateway.letter.SignedVerdict;
 import meridian.gateway.store.Fate;
 import meridian.protocol.operation.AccountId;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,9 @@ sealed interface OfferEvent {
     record Judged(String code, @Nullable AccountId account) implements OfferEvent {}
 
     /// Its acceptance may leave.
-    record Cleared() implements OfferEvent {}
+    ///
+    /// @param sight how far its shard has read the feed. Null before version 5 of the rules
+    record Cleared(SignedVerdict.@Nullable Sight sight) implements OfferEvent {}
 
     /// The feed has passed its deadline.
     record Lapsed() implements OfferEvent {}

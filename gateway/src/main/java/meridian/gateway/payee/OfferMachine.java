@@ -23,6 +23,7 @@ import meridian.gateway.payee.OfferStage.Unchecked;
 import meridian.gateway.store.Fate;
 import meridian.gateway.store.Fates;
 import meridian.protocol.operation.AccountId;
+import org.jspecify.annotations.Nullable;
 
 /// Every rule of one offer at its payee: [#next] takes a stage and an event to the next stage and to effects. An
 /// offer ends only by the certified use of its id, never by a verdict or a deadline.
@@ -53,14 +54,15 @@ record OfferMachine(OfferTerms offer, Consumer<OfferEffect> effects) {
                         : stage;
             case OfferEvent.Judged(String code, AccountId account) ->
                 judged(stage, stage.consent().judged(code, account));
-            case OfferEvent.Cleared() -> stage instanceof Clearing(Consent consent) ? accept(consent) : stage;
+            case OfferEvent.Cleared cleared ->
+                stage instanceof Clearing(Consent consent) ? accept(consent, cleared.sight()) : stage;
             case OfferEvent.Lapsed() -> stage.isInTime() ? lapse(stage.consent()) : stage;
             case OfferEvent.Unpaid(Fate fate) -> unpaid(stage.consent(), fate);
             case OfferEvent.Evicted() -> stage instanceof Overdue(Consent consent) ? new Forgotten(consent) : stage;
         };
     }
 
-    /// A verdict can be lost with its line.
+    /// A verdict can be lost with its line, and an acceptance can grow too old to be used.
     private OfferStage repeated(OfferStage stage) {
         Consent consent = stage.consent();
         if (consent.isRejection()) sayNo(consent.code());
@@ -125,10 +127,12 @@ record OfferMachine(OfferTerms offer, Consumer<OfferEffect> effects) {
         return new Clearing(consent);
     }
 
-    private OfferStage accept(Consent consent) {
+    /// The ledger can check nothing of a payment that has no name.
+    private OfferStage accept(Consent consent, SignedVerdict.@Nullable Sight sight) {
         Ticket ticket = offer.ticket();
         long account = requireNonNull(consent.account()).number();
-        effects.accept(new OfferEffect.Say(new SignedVerdict.Word(ticket.ref(), "", account, ticket.deadlineMs())));
+        effects.accept(new OfferEffect.Say(new SignedVerdict.Word(
+                ticket.ref(), "", account, ticket.deadlineMs(), offer.isNamed() ? sight : null)));
         return new Accepted(consent);
     }
 
@@ -155,7 +159,7 @@ record OfferMachine(OfferTerms offer, Consumer<OfferEffect> effects) {
     }
 
     private OfferStage end(Consent consent, Fate fate) {
-        if (fate.isCredit()) effects.accept(new OfferEffect.KeepGist());
+        if (fate.isCredit()) effects.accept(new OfferEffect.KeepGist(fate));
         else if (consent.mayConcernSystem(offer)) effects.accept(new OfferEffect.Remember(fate));
         return new Ended(consent, fate);
     }

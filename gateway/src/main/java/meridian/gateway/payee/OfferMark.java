@@ -6,7 +6,15 @@ import meridian.protocol.wire.Bytes;
 /// Tells a copy of an offer's letter from another offer under its id, without reading its XML. Copies come when the
 /// gateway is slow. A payer that gives two texts one mark only has the second ignored.
 
-record OfferMark(int payer, long deadlineMs, int keyId, Bytes salt, Bytes voucher, int textBytes, long textSum) {
+record OfferMark(
+        int payer,
+        long deadlineMs,
+        int keyId,
+        Bytes salt,
+        Bytes voucher,
+        int textBytes,
+        long textSum,
+        boolean mayWait) {
     static OfferMark of(int payer, Note.Offer letter) {
         var sum = new CRC32C();
         sum.update(letter.xml().array());
@@ -17,6 +25,7 @@ record OfferMark(int payer, long deadlineMs, int keyId, Bytes salt, Bytes vouche
                 letter.salt(),
                 letter.voucher(),
                 letter.xml().size(),
-                sum.getValue());
+                sum.getValue(),
+                letter.mayWait());
     }
 }

@@ -1,5 +1,7 @@
 package meridian.gateway.payee;
 
+import java.util.HashMap;
+import java.util.Map;
 import meridian.client.core.Gateway;
 import meridian.gateway.letter.Room;
 import meridian.protocol.flow.Budget;
@@ -16,6 +18,7 @@ final class OfferRooms {
 
     private final Room inTime;
     private final Room overdue;
+    private final Map<Integer, Integer> waitingBytes = new HashMap<>();
 
     OfferRooms(Gateway gateway, Budget.Share heap) {
         inTime = new Room(gateway, MOST_BYTES_IN_TIME, heap);
@@ -28,9 +31,12 @@ final class OfferRooms {
     }
 
     /// Holds room for a letter until it is [#read], if there is any.
-    boolean holds(int payer, int textBytes, boolean isPolled) {
+    ///
+    /// @param mayWait such offers leave at least as much for their payer's instant ones as they take
+    boolean holds(int payer, int textBytes, boolean mayWait, boolean isPolled) {
         int weight = textBytes + weightOfTerms(textBytes);
-        boolean fits = inTime.admits(payer, weight, isPolled);
+        int spare = mayWait ? waitingBytes.getOrDefault(payer, 0) : 0;
+        boolean fits = inTime.admits(payer, weight + spare, isPolled && !mayWait);
         if (fits) inTime.charge(payer, weight);
         return fits;
     }
@@ -52,6 +58,7 @@ final class OfferRooms {
         int moreInTime = weightInTime(offer, next) - weightInTime(offer, last);
         int moreOverdue = weightOverdue(offer, next) - weightOverdue(offer, last);
         if (moreInTime != 0) inTime.charge(offer.payer(), moreInTime);
+        if (offer.mayWait()) waitingBytes.merge(offer.payer(), moreInTime, Integer::sum);
         if (moreOverdue != 0) overdue.charge(offer.payer(), moreOverdue);
     }
 

@@ -9,6 +9,7 @@ import meridian.gateway.iso.Message;
 import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.json.Invalid;
+import meridian.gateway.store.CreditFloor;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class OfferRouting {
         /// With the account that the directory lists, if any.
         record Here(@Nullable AccountId account) implements Placement {}
 
+        /// Or dated so long ago that a credit of it may be forgotten.
         record Misrouted(String code) implements Placement {}
 
         /// It cannot be told yet.
@@ -50,7 +52,8 @@ final class OfferRouting {
         confirmedNanos = loop.nanoTime() - NEWS_NANOS;
     }
 
-    Placement of(int payer, Message message, long arrivedNanos) {
+    Placement of(int payer, Message message, long arrivedNanos, CreditFloor floor) {
+        if (floor.mayHideCopyOf(message.transactions().getFirst().identity())) return new Placement.Misrouted("DT01");
         // Its payer may have proof of the switch a moment sooner.
         if (gateway.agents().fourth() == null) return new Placement.Unknown();
         Payment read;

@@ -24,11 +24,14 @@ import meridian.gateway.letter.Note;
 import meridian.gateway.letter.SignedVerdict;
 import meridian.gateway.letter.Ticket;
 import meridian.gateway.payee.OfferRouting.Placement;
+import meridian.gateway.presence.Presence;
 import meridian.gateway.shard.Shard;
 import meridian.gateway.store.CreditIndex;
 import meridian.gateway.store.Fate;
+import meridian.gateway.store.GistKey;
 import meridian.gateway.store.Seen;
 import meridian.protocol.port.Loop;
+import meridian.protocol.proof.RulesStamp;
 import org.jspecify.annotations.Nullable;
 
 /// Reads the offers of one shard's ids, runs an [OfferMachine] for each, and does their effects once a turn.
@@ -77,7 +80,7 @@ final class OfferShard implements Shard.Worker<OfferTask> {
                 case OfferEffect.Clear() -> clearance.ask(terms);
                 case OfferEffect.Say(SignedVerdict.Word word) -> forHub.add(new PayeeEvent.Said(word, lines));
                 case OfferEffect.Remember(Fate fate) -> toRemember.add(fate);
-                case OfferEffect.KeepGist() -> gists.put(terms.ticket().ref(), terms.gist());
+                case OfferEffect.KeepGist(Fate credit) -> gists.put(GistKey.of(credit), terms.gist());
                 case OfferEffect.Release() -> clearance.release(terms.ticket());
             }
         }
@@ -89,7 +92,7 @@ final class OfferShard implements Shard.Worker<OfferTask> {
     private final Shard<PayeeEvent> hub;
     private final Shard<OfferTask> shard;
     private final OfferRouting routing;
-    private final Clearance clearance;
+    private final Supplier<Presence> presence;
 
     /// A list is replaced and never changed, so an event may end offers while their list is walked.
     private final Map<UUID, List<Open>> byId = new HashMap<>();
@@ -100,26 +103,31 @@ final class OfferShard implements Shard.Worker<OfferTask> {
                     .thenComparingLong(each -> each.terms.number()));
 
     private final Set<Open> held = new LinkedHashSet<>();
+    private final WaitingOffers<Open> waiting;
     private final List<PayeeEvent> forHub = new ArrayList<>();
     private final List<OfferTerms> toLookUp = new ArrayList<>();
     private final List<Fate> toRemember = new ArrayList<>();
-    private Map<Ticket.Ref, Gist> gists = new LinkedHashMap<>();
+    private Map<GistKey, Gist> gists = new LinkedHashMap<>();
+    private Clearance clearance;
     private Seen seen = Seen.NOTHING;
     private long checkedNanos;
 
     OfferShard(
-            Gateway gateway, Loop loop, CreditIndex credits, Supplier<Translator> translator, Shard<PayeeEvent> hub) {
+            Gateway gateway,
+            Loop loop,
+            CreditIndex credits,
+            Supplier<Translator> translator,
+            Shard<PayeeEvent> hub,
+            Supplier<Presence> presence) {
+        this.presence = presence;
         this.gateway = gateway;
         this.loop = loop;
         this.credits = credits;
         this.hub = hub;
         shard = new Shard<>(loop, this);
+        waiting = new WaitingOffers<>(loop);
         routing = new OfferRouting(gateway, loop, translator);
-        clearance = new Reservations(
-                gateway,
-                loop,
-                credits,
-                cleared -> shard.send(new OfferTask.ForCopies(cleared, new OfferEvent.Cleared())));
+        clearance = new Reservations(gateway, shard, credits);
         checkedNanos = loop.nanoTime() - BETWEEN_CHECKS_NANOS;
     }
 
@@ -146,6 +154,7 @@ final class OfferShard implements Shard.Worker<OfferTask> {
             case OfferTask.Looked(List<OfferTerms> offers, List<List<Fate>> fates) -> {
                 for (int i = 0; i < offers.size(); i++) looked(copyOf(offers.get(i)), fates.get(i));
             }
+            case OfferTask.Resumed(Runnable step) -> step.run();
             case OfferTask.ForCopies(List<OfferTerms> offers, OfferEvent event) ->
                 offers.forEach(offer -> step(copyOf(offer), event));
             case OfferTask.Judged(Ticket ticket, OfferEvent.Judged verdict) -> step(latestOf(ticket), verdict);
@@ -157,6 +166,7 @@ final class OfferShard implements Shard.Worker<OfferTask> {
     /// ticket finds every outcome that was told, and the hub knows each offer that a later page credits.
     @Override
     public void flush() {
+        for (OfferTerms offer : clearance.flush()) step(copyOf(offer), new OfferEvent.Cleared(sight()));
         if (!toRemember.isEmpty()) credits.remember(drain(toRemember));
         if (!gists.isEmpty()) {
             credits.keepGists(gists);
@@ -170,7 +180,12 @@ final class OfferShard implements Shard.Worker<OfferTask> {
                     offers.stream().map(OfferTerms::id).toList(),
                     (fates, _) -> shard.send(new OfferTask.Looked(offers, fates)));
         }
-        clearance.flush();
+    }
+
+    /// Each offer that is admitted has met every credit up to here.
+    private SignedVerdict.@Nullable Sight sight() {
+        RulesStamp stamp = seen.stamp();
+        return stamp == null ? null : new SignedVerdict.Sight(seen.height(), stamp.branch());
     }
 
     private static <T> List<T> drain(List<T> gathered) {
@@ -217,7 +232,8 @@ final class OfferShard implements Shard.Worker<OfferTask> {
         long nowMs = Math.max(loop.wallMillis(), gateway.agents().timeMillis());
         return others < MOST_UNDER_AN_ID
                 && (terms.needsNoVerdict() ? letter.mayAccept() : letter.mayShow())
-                && terms.ticket().deadlineMs() - nowMs <= LONGEST_OFFER_MS;
+                && terms.ticket().deadlineMs() - nowMs
+                        <= (terms.mayWait() ? WaitingOffers.LONGEST_OFFER_MS : LONGEST_OFFER_MS);
     }
 
     private Open open(OfferTerms terms, OfferMark mark, Line line, OfferStage.Text text, @Nullable Open earlier) {
@@ -235,6 +251,7 @@ final class OfferShard implements Shard.Worker<OfferTask> {
                 List.of(made),
                 (all, one) -> Stream.concat(all.stream(), one.stream()).toList());
         byDeadline.add(made);
+        if (terms.mayWait()) waiting.heard(made);
         if (earlier != null) move(earlier, new OfferStage.Forgotten(earlier.stage.consent()));
         return made;
     }
@@ -242,6 +259,7 @@ final class OfferShard implements Shard.Worker<OfferTask> {
     private void repeat(Open offer, Line line) {
         askForTime(offer.terms, line);
         offer.lines = with(offer.lines, line);
+        if (offer.terms.mayWait() && offer.stage.isInTime()) waiting.heard(offer);
         step(offer, new OfferEvent.Repeated());
     }
 
@@ -268,10 +286,22 @@ final class OfferShard implements Shard.Worker<OfferTask> {
         step(offer, new OfferEvent.Proven(fates));
         if (seen.hasLapsed(offer.terms.ticket())) step(offer, new OfferEvent.Lapsed());
         if (!(offer.stage instanceof OfferStage.Checking checking)) return;
-        Placement placement = routing.of(offer.terms.payer(), checking.text().message(), offer.arrivedNanos);
+        Placement placement =
+                routing.of(offer.terms.payer(), checking.text().message(), offer.arrivedNanos, seen.floor());
         if (placement instanceof Placement.Unreadable(RuntimeException cause))
             forHub.add(new PayeeEvent.Unreadable(offer.terms.payer(), cause));
-        step(offer, new OfferEvent.Unused(rivalOf(offer), placement));
+        step(offer, new OfferEvent.Unused(rivalOf(offer), ifPresent(offer, placement)));
+    }
+
+    /// A bank that has signed off is shown nothing new. What its system has had or said already stands.
+    private Placement ifPresent(Open offer, Placement placement) {
+        Presence now = presence.get();
+        Consent consent = offer.stage.consent();
+        boolean isNew = !consent.wasAdmitted() && (consent.isOpen() || offer.terms.needsNoVerdict());
+        if (now == Presence.SIGNED_ON || !isNew || !(placement instanceof Placement.Here)) return placement;
+        return now == Presence.SIGNED_OFF && !offer.terms.mayWait()
+                ? new Placement.Misrouted(Presence.OFFLINE)
+                : new Placement.Unknown();
     }
 
     private OfferEvent.Rival rivalOf(Open offer) {
@@ -289,6 +319,7 @@ final class OfferShard implements Shard.Worker<OfferTask> {
             for (Open offer : under(credit.id())) step(offer, new OfferEvent.Proven(List.of(credit)));
         }
         if (now.hasCaughtUp() && !seen.hasCaughtUp()) lookAgain();
+        if (now.stamp() != null && clearance instanceof Reservations) stopReserving();
         seen = now;
         clearance.advanced(now);
         // A long reading of the feed must not fill the room with offers that the bank's other gateway has ended.
@@ -301,10 +332,25 @@ final class OfferShard implements Shard.Worker<OfferTask> {
             checkedNanos = nanos;
             List.copyOf(held).forEach(offer -> step(offer, new OfferEvent.Woken()));
         }
+        waiting.review(offer -> forHub.add(new PayeeEvent.Stale(offer.terms.ticket())), this::forget);
         int asked = 0;
         for (Open offer : byDeadline) {
             if (asked++ == STALE_AT_ONCE || nanos - offer.arrivedNanos <= STALE_NANOS) break;
-            forHub.add(new PayeeEvent.Stale(offer.terms.ticket()));
+            if (!offer.terms.mayWait()) forHub.add(new PayeeEvent.Stale(offer.terms.ticket()));
+        }
+    }
+
+    /// Its next copy is a new offer.
+    private void forget(Open offer) {
+        step(offer, new OfferEvent.Lapsed());
+        step(offer, new OfferEvent.Evicted());
+    }
+
+    /// Only the feed says which version of the rules an acceptance follows, by the proof that gives its height.
+    private void stopReserving() {
+        clearance = new Lookout(gateway, shard, credits);
+        for (Open offer : byDeadline) {
+            if (offer.stage instanceof OfferStage.Clearing) clearance.ask(offer.terms);
         }
     }
 
@@ -344,9 +390,11 @@ final class OfferShard implements Shard.Worker<OfferTask> {
         if (last instanceof OfferStage.Held) held.remove(offer);
         if (next instanceof OfferStage.Held) held.add(offer);
         if (last instanceof OfferStage.Admitted && !(next instanceof OfferStage.Admitted)) clearance.drop(offer.terms);
+        if (next instanceof OfferStage.Shown && !(last instanceof OfferStage.Shown)) clearance.expect(offer.terms);
         if (next.isInTime()) return;
         offer.lines = List.of();
         if (last.isInTime()) byDeadline.remove(offer);
+        if (offer.terms.mayWait()) waiting.remove(offer);
         if (next.isOver()) byId.computeIfPresent(offer.terms.id(), (_, all) -> without(all, offer));
         for (Open other : under(offer.terms.id())) {
             if (other.stage instanceof OfferStage.Behind) step(other, new OfferEvent.Woken());

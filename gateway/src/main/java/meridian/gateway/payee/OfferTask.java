@@ -28,6 +28,9 @@ sealed interface OfferTask {
     /// The store's answer for each of these.
     record Looked(List<OfferTerms> offers, List<List<Fate>> fates) implements OfferTask {}
 
+    /// The [Clearance] goes on with the answer to one of its questions.
+    record Resumed(Runnable step) implements OfferTask {}
+
     /// For these very copies.
     record ForCopies(List<OfferTerms> offers, OfferEvent event) implements OfferTask {}
 

@@ -18,6 +18,7 @@ import meridian.gateway.iso.Translator;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.letter.Note;
 import meridian.gateway.letter.Ticket;
+import meridian.gateway.record.TextFields;
 import meridian.gateway.store.Fate;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
@@ -30,6 +31,7 @@ import meridian.protocol.wire.MalformedException;
 /// @param ref the ticket's, as the bank's system spells it
 /// @param payment is the same for every offer of this payment, from whichever bank
 /// @param messageIds those of its first copies, and last its own
+/// @param mayWait see [Note.Offer]
 
 record OfferTerms(
         long number,
@@ -46,7 +48,8 @@ record OfferTerms(
         References references,
         Route route,
         String settlementDate,
-        int textBytes) {
+        int textBytes,
+        boolean mayWait) {
     private static final int MOST_COPIES_NAMED = 4;
 
     /// @throws MalformedException unless it is what a payer's gateway sends
@@ -87,7 +90,8 @@ record OfferTerms(
                 transaction.references(),
                 transaction.route(),
                 transaction.settlementDate(),
-                letter.xml().size());
+                letter.xml().size(),
+                letter.mayWait());
     }
 
     private static UUID derivedPayment(UUID id, long qualifier) {
@@ -116,7 +120,8 @@ record OfferTerms(
                 references,
                 route,
                 settlementDate,
-                textBytes);
+                textBytes,
+                mayWait);
     }
 
     UUID id() {
@@ -164,6 +169,10 @@ record OfferTerms(
 
     boolean hasIdentifiersIn(SystemVerdict verdict) {
         return verdict.hasIdentifiersOf(Kind.of(version), messageId, references, settlementDate);
+    }
+
+    TextFields fields() {
+        return TextFields.of(version, messageId, references, settlementDate, route);
     }
 
     Gist gist() {

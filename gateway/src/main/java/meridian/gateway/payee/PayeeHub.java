@@ -1,5 +1,6 @@
 package meridian.gateway.payee;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,11 +14,14 @@ import meridian.client.post.Line;
 import meridian.client.post.Post;
 import meridian.gateway.inbox.Delivery;
 import meridian.gateway.inbox.Tray;
+import meridian.gateway.iso.Original;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Note;
 import meridian.gateway.letter.Ticket;
 import meridian.gateway.letter.Unreadable;
+import meridian.gateway.presence.Presence;
+import meridian.gateway.record.PaymentLog;
 import meridian.gateway.shard.Shard;
 import meridian.gateway.shard.Shards;
 import meridian.gateway.store.CreditIndex;
@@ -26,7 +30,11 @@ import meridian.gateway.store.Fate;
 import meridian.gateway.store.Fates;
 import meridian.gateway.store.Seen;
 import meridian.gateway.store.Spool;
+import meridian.gateway.tally.MessageTally;
 import meridian.protocol.flow.Budget;
+import meridian.protocol.flow.TokenBucket;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Receipt;
@@ -41,6 +49,9 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
     /// A report that names an offer which may be on its way is heard again after this time.
     private static final long RETRY_NANOS = 50_000_000;
 
+    /// How many forgotten credits one bank's hints may bring back. Each costs a page of the feed.
+    private static final int REREADS_PER_SECOND = 20;
+
     private final Gateway gateway;
     private final Loop loop;
     private final Post post;
@@ -48,16 +59,24 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
     private final CreditIndex credits;
     private final Unreadable unreadable;
     private final Supplier<Translator> translator;
+    private final MessageTally tally;
+    private final PaymentLog log;
     private final Shards shards;
     private final Shard<PayeeEvent> hub;
     private final List<Shard<OfferTask>> workers;
     private final List<List<OfferTask>> tasks;
+
+    /// Acceptances that name another account. They leave once the record has it, or else a kill would make their
+    /// credits look like a payer's cheat.
+    private final List<OfferTask.Judged> redirected = new ArrayList<>();
+
     private final Listings listings;
     private final OfferRooms rooms;
     private final OwedOutcomes outcomes;
     private final Notary notary;
     private final ArrivalOrder order = new ArrivalOrder();
     private final Map<Integer, UnpaidSearch> searches = new LinkedHashMap<>();
+    private final Map<Integer, TokenBucket> rereads = new HashMap<>();
     private Seen seen = Seen.NOTHING;
     private long letters;
 
@@ -70,7 +89,12 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
             CreditIndex credits,
             Supplier<Translator> translator,
             Unreadable unreadable,
-            Budget.Share heap) {
+            Budget.Share heap,
+            MessageTally tally,
+            Supplier<Presence> presence,
+            PaymentLog log) {
+        this.log = log;
+        this.tally = tally;
         this.gateway = gateway;
         this.loop = loop;
         this.shards = shards;
@@ -81,7 +105,7 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
         this.unreadable = unreadable;
         hub = new Shard<>(loop, this);
         workers = shards.loops().stream()
-                .map(each -> new OfferShard(gateway, each, credits, translator, hub).shard())
+                .map(each -> new OfferShard(gateway, each, credits, translator, hub, presence).shard())
                 .toList();
         tasks = workers.stream().<List<OfferTask>>map(_ -> new ArrayList<>()).toList();
         listings = new Listings(heap);
@@ -149,6 +173,11 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
             workers.get(i).sendAll(tasks.get(i));
             tasks.get(i).clear();
         }
+        if (redirected.isEmpty()) return;
+        var _ = log.onceSaved(List.copyOf(redirected), true)
+                .thenAccept(saved -> saved.forEach(
+                        task -> workers.get(shards.indexOf(task.ticket().id())).send(task)));
+        redirected.clear();
     }
 
     private void plan(UUID id, OfferTask task) {
@@ -157,7 +186,7 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
 
     private OfferTask taskFor(Line line, Note.Offer letter) {
         int payer = line.bank();
-        if (!rooms.holds(payer, letter.xml().size(), tray.isPolled()))
+        if (!rooms.holds(payer, letter.xml().size(), letter.mayWait(), tray.isPolled()))
             return new OfferTask.Echo(line, letter.id(), OfferMark.of(payer, letter));
         UnpaidSearch search = searches.get(payer);
         boolean hasFewOverdue = (search == null || search.awaited() < MOST_UNPAID) && rooms.keepsAnyOverdue(payer);
@@ -192,8 +221,11 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
         if (!next.isOver()) return;
         if (last instanceof OfferStage.Overdue) searchAt(terms.payer()).giveUp(ticket.ref());
         listings.close(offer);
-        if (next instanceof OfferStage.Ended(var _, Fate fate) && !fate.isCredit() && offer.isKnownToSystem())
+        if (!offer.isSucceeded) tally.received(terms.payer(), offer.ending());
+        if (next instanceof OfferStage.Ended(var _, Fate fate) && !fate.isCredit() && offer.isKnownToSystem()) {
+            log.offerEnded(fate, gateway.lineage().restarts());
             outcomes.add(new Delivery.Ended(fate, offer.status()));
+        }
     }
 
     private void show(Listing offer) {
@@ -201,7 +233,13 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
         OfferTerms terms = offer.terms;
         tray.add(
                 new Delivery.Offered(terms.ticket(), terms.amount(), consent.account(), terms.salt(), xml),
-                () -> offer.wasHandedOut = true);
+                terms.mayWait(),
+                () -> {
+                    if (offer.wasHandedOut) return;
+                    log.handedOut(terms.ticket(), terms.amount(), consent.account(), terms.salt(), terms.fields(), xml);
+                    offer.recordedAccount = consent.account();
+                    offer.wasHandedOut = true;
+                });
     }
 
     private void read(CreditPage page) {
@@ -218,6 +256,8 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
         for (Listing offer : listings.openUnder(credit.id())) {
             if (!offer.terms.ticket().ref().equals(credit.ref())) continue;
             move(offer, new OfferStage.Ended(offer.stage.consent(), credit));
+            if (offer.terms.needsNoVerdict() && offer.isPaidElsewhere(credit))
+                log.judged(offer.terms.ticket(), offer.terms.amount(), offer.account());
             if (offer.isKnownToSystem() || outcomes.isOwed(credit))
                 outcomes.add(new Delivery.Ended(credit, offer.status()));
             return;
@@ -262,7 +302,13 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
     private void judged(Listing offer, OfferEvent.Judged verdict) {
         offer.hear(verdict);
         tray.withdraw(offer.terms.ticket().ref());
-        plan(offer.terms.id(), new OfferTask.Judged(offer.terms.ticket(), verdict));
+        Ticket ticket = offer.terms.ticket();
+        AccountId account = verdict.code().isEmpty() ? offer.account() : null;
+        boolean isNews = account != null && !account.equals(offer.recordedAccount);
+        if (isNews || !verdict.code().isEmpty()) log.judged(ticket, offer.terms.amount(), account);
+        var task = new OfferTask.Judged(ticket, verdict);
+        if (isNews && verdict.account() != null) redirected.add(task);
+        else plan(ticket.id(), task);
     }
 
     private void look(PayeeEvent.Asked question) {
@@ -287,13 +333,27 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
 
     private void hinted(int payer, Note.Unpaid hint) {
         Listing offer = listings.openWith(hint.ref().toString());
+        if (seen.floor().hides(hint.height()) && mayHaveReadAgain(payer))
+            credits.bringBack(new Original.Place(hint.height(), hint.index()));
         searchAt(payer).hinted(hint, offer == null || offer.terms.payer() != payer ? null : offer.terms.ticket());
+    }
+
+    private boolean mayHaveReadAgain(int payer) {
+        return rereads.computeIfAbsent(
+                        payer, _ -> new TokenBucket(REREADS_PER_SECOND, Duration.ofSeconds(1), loop.nanoTime()))
+                .tryTake(1, loop.nanoTime());
     }
 
     private void unpaid(Ticket ticket, Receipt receipt) {
         Listing offer = listings.openWith(ticket.ref().toString());
         // The bank's system may have spoiled a ticket.
         if (offer != null && !(offer.terms.id().equals(ticket.id()) && offer.terms.payer() == ticket.payer())) return;
+        // A credit is left to the feed.
+        if (receipt.outcome() == Outcome.APPLIED
+                && receipt.operation() instanceof Operation.Transfer paid
+                && paid.to().bank() == gateway.bank()) return;
+        // A payer that signs without a gateway could show a later use of an id that has paid.
+        if (offer == null && seen.floor().mayHideCreditOf(ticket)) return;
         Verdict verdict = receipt.outcome() == Outcome.APPLIED || ticket.isOustedBy(receipt.operation())
                 ? Fates.ID_REUSED
                 : Verdict.ofUnpaid(receipt, ticket.unsalted());

@@ -17,11 +17,14 @@ import meridian.gateway.iso.Translator;
 import meridian.gateway.letter.Note;
 import meridian.gateway.letter.Ticket;
 import meridian.gateway.letter.Unreadable;
+import meridian.gateway.presence.Presence;
+import meridian.gateway.record.PaymentLog;
 import meridian.gateway.shard.Shards;
 import meridian.gateway.store.CreditIndex;
 import meridian.gateway.store.CreditPage;
 import meridian.gateway.store.Fate;
 import meridian.gateway.store.Spool;
+import meridian.gateway.tally.MessageTally;
 import meridian.protocol.flow.Budget;
 import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
@@ -56,10 +59,14 @@ public final class Receiving {
             CreditIndex credits,
             Supplier<Translator> translator,
             Unreadable unreadable,
-            Budget.Share heap) {
+            Budget.Share heap,
+            MessageTally tally,
+            Supplier<Presence> presence,
+            PaymentLog log) {
         this.loop = loop;
         this.credits = credits;
-        hub = new PayeeHub(gateway, loop, shards, post, tray, credits, translator, unreadable, heap);
+        hub = new PayeeHub(
+                gateway, loop, shards, post, tray, credits, translator, unreadable, heap, tally, presence, log);
         warmNanos = loop.nanoTime() + WARMING_NANOS;
     }
 

@@ -14,8 +14,6 @@ import meridian.client.post.Letter;
 import meridian.client.post.Post;
 import meridian.gateway.letter.Note;
 import meridian.gateway.letter.Ticket;
-import meridian.protocol.operation.Operation;
-import meridian.protocol.operation.Outcome;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Receipt;
 import org.jspecify.annotations.Nullable;
@@ -106,19 +104,14 @@ final class UnpaidSearch {
                     .whenComplete((receipt, _) -> loop.post(() -> {
                         fetching--;
                         hinted.remove(hint.ticket.ref());
-                        if (receipt != null && showsUnpaid(receipt, hint.ticket)) found.accept(hint.ticket, receipt);
+                        if (receipt != null && isUseOf(receipt, hint.ticket)) found.accept(hint.ticket, receipt);
                         followHints();
                     }));
         }
     }
 
-    /// A credit is left to the feed.
-    private boolean showsUnpaid(Receipt receipt, Ticket ticket) {
-        boolean isCredit = receipt.outcome() == Outcome.APPLIED
-                && receipt.operation() instanceof Operation.Transfer paid
-                && paid.to().bank() == gateway.bank();
+    private static boolean isUseOf(Receipt receipt, Ticket ticket) {
         return receipt.proof().bank() == ticket.payer()
-                && receipt.operation().id().equals(ticket.id())
-                && !isCredit;
+                && receipt.operation().id().equals(ticket.id());
     }
 }

@@ -26,7 +26,11 @@ import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Settled;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.legacy.EarlierPayments;
+import meridian.gateway.limit.Spender;
+import meridian.gateway.record.PaymentLog;
+import meridian.gateway.record.TextFields;
 import meridian.gateway.shard.Shards;
+import meridian.gateway.tally.MessageTally;
 import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +49,25 @@ public final class BankPayer {
     ///
     /// @param zone of a `CreDtTm` that has no offset, if it is known
     public record Means(
-            SaltKeys keys, FinalAnswers finals, @Nullable ZoneId zone) {}
+            SaltKeys keys, FinalAnswers finals, @Nullable ZoneId zone, MessageTally tally, PaymentLog log) {
+        public Means(SaltKeys keys, FinalAnswers finals, @Nullable ZoneId zone) {
+            this(keys, finals, zone, MessageTally.unseen(), PaymentLog.NONE);
+        }
+    }
 
     /// What one call waits for, and for how long.
     ///
     /// @param executor goes on with the call if it has had to ask the ledger first
-    public record Caller(Await await, Duration timeout, Executor executor) {}
+    /// @param spender null unless its token is limited
+    public record Caller(
+            Await await,
+            Duration timeout,
+            Executor executor,
+            @Nullable Spender spender) {
+        public Caller(Await await, Duration timeout, Executor executor) {
+            this(await, timeout, executor, null);
+        }
+    }
 
     /// A call whose offers are under way.
     ///
@@ -69,7 +86,7 @@ public final class BankPayer {
         this.means = means;
         clock = threads.loops().getFirst();
         shards = threads.loops().stream()
-                .map(loop -> new PayerShard(loop, earlier))
+                .map(loop -> new PayerShard(loop, earlier, means.tally, means.log))
                 .toList();
     }
 
@@ -99,25 +116,39 @@ public final class BankPayer {
     ///
     /// @param cuttings for each, its message with it alone
     public Paying offer(OfferParts parts, List<Payment> payments, List<byte[]> cuttings, Caller caller) {
+        return offer(parts, payments, cuttings, false, caller);
+    }
+
+    /// Likewise, with offers that may tell their payees that they may wait.
+    public Paying offer(
+            OfferParts parts, List<Payment> payments, List<byte[]> cuttings, boolean mayWait, Caller caller) {
         boolean isShownFirst = Kind.of(payments.getFirst().message().version()) == Kind.PAYMENT;
         Roster known = gateway.roster();
         List<PaymentPlan.Text> texts = IntStream.range(0, payments.size())
-                .mapToObj(i -> textOf(payments.get(i), cuttings.get(i), isShownFirst, known))
+                .mapToObj(i -> textOf(payments.get(i), cuttings.get(i), isShownFirst, mayWait, known))
                 .toList();
         List<Instruction> instructions = payments.stream()
                 .map(each -> each.instructionAt(gateway.bank()))
                 .toList();
-        PayCall call = new Dispatch(new PayWay.ByOffer(parts, isShownFirst), instructions, texts, Rejecting.ALL, caller)
+        PayCall call = new Dispatch(
+                        new PayWay.ByOffer(parts, isShownFirst, mayWait), instructions, texts, Rejecting.ALL, caller)
                 .begin();
         return new Paying(call.settled, call.taken);
     }
 
-    private static PaymentPlan.Text textOf(Payment payment, byte[] xml, boolean isShownFirst, Roster known) {
+    private static PaymentPlan.Text textOf(
+            Payment payment, byte[] xml, boolean isShownFirst, boolean mayWait, Roster known) {
         int payee = payment.payeeBank();
         long deadlineMs = payment.instruction().deadlineMs();
         long latestMs = isShownFirst ? deadlineMs : Math.min(payment.ownDeadlineMs(), deadlineMs + READING.toMillis());
+        // One that may wait ends with its turn, however far off its deadline is.
+        if (mayWait) latestMs = 0;
         return new PaymentPlan.Text(
-                payee, xml, latestMs, known.hasBank(payee) && known.bank(payee).suspended());
+                TextFields.of(payment),
+                payee,
+                xml,
+                latestMs,
+                known.hasBank(payee) && known.bank(payee).suspended());
     }
 
     /// Takes one call to its shards.
@@ -211,7 +242,8 @@ public final class BankPayer {
 
         private void handOut(Decider decider) {
             endGroundwork();
-            var terms = new PayTerms(way, request.gateway(), decider, means.keys, finals, caller.await, endNanos);
+            var terms = new PayTerms(
+                    way, request.gateway(), decider, means.keys, finals, caller.await, endNanos, caller.spender);
             var parts = new CallPart[shards.size()];
             int home = -1;
             for (int i = 0; i < instructions.size(); i++) {

@@ -114,7 +114,9 @@ final class LedgerErrands {
     private void submit(PackedWrites writes, PayTerms terms, @Nullable Turn turn, long endNanos, Runnable then) {
         List<OpenPayment> payments = writes.payments;
         onShard(
-                () -> terms.gateway().submit(writes.packed(), writes.rivals, turn, terms.await(), left(endNanos)),
+                () -> terms.way().mayWait()
+                        ? terms.gateway().submitIfCovered(writes.packed(), writes.rivals, terms.await(), left(endNanos))
+                        : terms.gateway().submit(writes.packed(), writes.rivals, turn, terms.await(), left(endNanos)),
                 answers -> {
                     for (int i = 0; i < payments.size(); i++)
                         step(payments.get(i), new PaymentEvent.Answered(answers.get(writes.positionOf(i))));

@@ -57,7 +57,7 @@ final class Lots {
         }
     }
 
-    private record Sort(Want want, Await await, boolean outlivesCall, Lineage lineage) {}
+    private record Sort(Want want, Await await, boolean outlivesCall, boolean mayWait, Lineage lineage) {}
 
     private final Map<Sort, Lot> newest = new HashMap<>();
     private final List<Lot> all = new ArrayList<>();
@@ -65,7 +65,11 @@ final class Lots {
     void add(Want want, OpenPayment payment, long nowNanos) {
         PayTerms terms = payment.terms;
         var sort = new Sort(
-                want, terms.await(), terms.outlivesCall(), terms.gateway().lineage());
+                want,
+                terms.await(),
+                terms.outlivesCall(),
+                terms.way().mayWait(),
+                terms.gateway().lineage());
         Lot lot = newest.get(sort);
         if (lot == null || !lot.fits(payment, nowNanos)) {
             lot = new Lot(want, payment);

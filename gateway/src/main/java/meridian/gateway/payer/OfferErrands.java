@@ -12,17 +12,20 @@ import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.letter.Note;
 import meridian.gateway.letter.Ticket;
+import meridian.gateway.record.PaymentLog;
 import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /// What one shard's payments have to do with their payees. A turn's offers go to the bank's hub in one parcel.
 final class OfferErrands {
+    private final PaymentLog log;
     private final BiConsumer<OpenPayment, PaymentEvent> later;
     private List<Offers.Bid> bids = new ArrayList<>();
     private @Nullable Offers offers;
 
     /// @param later gives an event to a payment in a later turn. Any thread may call it
-    OfferErrands(BiConsumer<OpenPayment, PaymentEvent> later) {
+    OfferErrands(PaymentLog log, BiConsumer<OpenPayment, PaymentEvent> later) {
+        this.log = log;
         this.later = later;
     }
 
@@ -33,21 +36,24 @@ final class OfferErrands {
         Seal seal = asking.seal();
         LongFunction<Ticket> until = deadlineMs ->
                 way.parts().vouchers().issue(text.payee(), asking.pay().id(), sent.amount(), seal, deadlineMs);
-        Ticket ticket = until.apply(sent.deadlineMs());
+        Ticket ticket = until.apply(asking.deadlineMs());
+        boolean mayWait = way.mayWait() && payment.terms.gateway().agents().fifth() != null;
+        if (payment.ticket == null) log.offered(payment.plan.forRecord(), ticket, seal);
         payment.ticket = ticket;
         offers = way.parts().offers();
         bids.add(new Offers.Bid(
                 new Offers.Terms(ticket.ref(), ticket.id(), requireNonNull(sent.from()), text.payee(), sent.amount()),
-                sent.deadlineMs(),
+                asking.deadlineMs(),
                 text.latestMs(),
                 way.isShownFirst(),
+                mayWait,
                 payment.cohort.hasRoom(),
-                letterOf(ticket, seal, text),
-                deadlineMs -> letterOf(until.apply(deadlineMs), seal, text),
+                letterOf(ticket, seal, text, mayWait),
+                deadlineMs -> letterOf(until.apply(deadlineMs), seal, text, mayWait),
                 heard -> later.accept(payment, heard)));
     }
 
-    private static byte[] letterOf(Ticket ticket, Seal seal, PaymentPlan.Text text) {
+    private static byte[] letterOf(Ticket ticket, Seal seal, PaymentPlan.Text text, boolean mayWait) {
         return Note.encode(new Note.Offer(
                 ticket.id(),
                 Seal.keyIdOf(seal.reference()).orElseThrow(),
@@ -55,7 +61,8 @@ final class OfferErrands {
                 ticket.deadlineMs(),
                 ticket.voucher(),
                 new Bytes(text.xml()),
-                true));
+                true,
+                mayWait));
     }
 
     void flush() {
@@ -85,6 +92,9 @@ final class OfferErrands {
     /// A payee finds its credit in its feed. Of any other end of its offer it is told, once.
     void settled(OpenPayment payment, Settlement settlement) {
         Ticket ticket = payment.ticket;
+        if (payment.plan.text() != null && !payment.isInRecord)
+            log.settled(payment.terms.gateway(), payment.terms.keys(), payment.plan.forRecord(), ticket, settlement);
+        payment.isInRecord = true;
         if (ticket == null) return;
         payment.ticket = null;
         Answer answer = settlement.answer();

@@ -41,8 +41,14 @@ public final class Offers {
     /// A verdict can be lost with its line, and a payee drops what it has no room for. It answers each copy anew.
     private static final long REPEAT_NANOS = 1_500_000_000;
 
+    /// After an acceptance that came too late to be used, for the payee's feed or this gateway to catch up.
+    private static final long RENEWAL_NANOS = 200_000_000;
+
     /// It outlasts a few repeats and a new writer's wait.
     private static final long PROLONGED_MS = 10_000;
+
+    /// For how long one turn of a payment that may wait lasts. Its payee may then forget the offer.
+    private static final long TURN_MS = 7_000;
 
     /// Ledger time that is this far behind the gateway's clock may be wrong, and not just late.
     private static final long BEHIND_MS = 60_000;
@@ -56,6 +62,7 @@ public final class Offers {
     ///
     /// @param latestMs the deadline to which it may be [prolonged][#prolong]
     /// @param isForSystem otherwise the payee's gateway answers it
+    /// @param mayWait whether it is a queued payment's
     /// @param hasRoom in the [Allowance]
     /// @param letterFor writes the letter with another deadline
     /// @param listener hears the verdict, or why there is none
@@ -64,13 +71,15 @@ public final class Offers {
             long deadlineMs,
             long latestMs,
             boolean isForSystem,
+            boolean mayWait,
             boolean hasRoom,
             byte[] letter,
             LongFunction<byte[]> letterFor,
             Consumer<PaymentEvent> listener) {}
 
-    /// A payee's system and its gateway each have their own pace.
-    private record Answerer(int bank, boolean isSystem) {}
+    /// A payee's system and its gateway each have their own pace, and no instant payment stands behind one that may
+    /// wait.
+    private record Answerer(int bank, boolean isSystem, boolean mayWait) {}
 
     private record Asked(Ticket.Ref ref, long deadlineMs) {}
 
@@ -82,6 +91,10 @@ public final class Offers {
     private final Map<UUID, List<Terms>> byId = new HashMap<>();
     private final NavigableSet<OpenOffer> byEnd = new TreeSet<>(OpenOffer.BY_END);
     private final SequencedSet<OpenOffer> bySending = new LinkedHashSet<>();
+
+    /// When each of those is to be repeated whose acceptance was stale.
+    private final SequencedMap<OpenOffer, Long> toRenew = new LinkedHashMap<>();
+
     private final Map<Integer, SignedVerdict.Stamp> lastChecked = new HashMap<>();
     private final Map<Answerer, PayeeQueue> queues = new LinkedHashMap<>();
     private final SequencedMap<Asked, Long> abandonedFromMs = new LinkedHashMap<>();
@@ -113,7 +126,7 @@ public final class Offers {
     /// Null if it is open now, and otherwise why not.
     private @Nullable Obstacle make(Bid bid) {
         int payee = bid.terms.payee;
-        long lifeMs = leftMs(bid.deadlineMs);
+        long lifeMs = Math.min(leftMs(bid.deadlineMs), bid.mayWait ? TURN_MS : Long.MAX_VALUE);
         if (!bid.hasRoom) return Obstacle.TOO_MANY_OFFERS;
         if (!bid.isForSystem) {
             post.wake(payee, loop.wallMillis() + lifeMs);
@@ -121,11 +134,17 @@ public final class Offers {
         }
         if (bid.deadlineMs <= nowMs()) return Obstacle.TOO_LATE_TO_ASK;
         if (isSuspended(payee)) return Obstacle.PAYEE_BANK_SUSPENDED;
-        PayeeQueue queue =
-                queues.computeIfAbsent(new Answerer(payee, bid.isForSystem), _ -> new PayeeQueue(loop::nanoTime));
+        PayeeQueue queue = queues.computeIfAbsent(
+                new Answerer(payee, bid.isForSystem, bid.mayWait), _ -> new PayeeQueue(loop::nanoTime));
         if (post.isBehind(payee) || queue.refuses()) return Obstacle.TOO_MANY_OFFERS;
         long endNanos = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(lifeMs);
-        var offer = new OpenOffer(bid, queue, new Queued(runningMs() + lifeMs / 2), endNanos, opened++);
+        var offer = new OpenOffer(
+                bid,
+                queue,
+                new Queued(runningMs() + lifeMs / 2),
+                endNanos,
+                gateway.post().leastSeen(),
+                opened++);
         open.put(offer.ref(), offer);
         byId.computeIfAbsent(bid.terms.id, _ -> new ArrayList<>(1)).add(bid.terms);
         byEnd.add(offer);
@@ -178,7 +197,7 @@ public final class Offers {
         OpenOffer offer = open.get(verdict.word().ref());
         if (offer == null) {
             for (boolean isSystem : List.of(true, false)) {
-                PayeeQueue queue = queues.get(new Answerer(from.bank(), isSystem));
+                PayeeQueue queue = queues.get(new Answerer(from.bank(), isSystem, false));
                 if (queue != null) queue.heardLate();
             }
             return;
@@ -186,6 +205,12 @@ public final class Offers {
         if (offer.payee() != from.bank() || !isSignedBy(from.bank(), verdict)) return;
         // An acceptance that has lapsed on its way would only use up the id.
         if (verdict.word().accepts() && verdict.word().payByMs() < Math.min(nowMs(), offer.deadlineMs)) return;
+        // So would one that the ledger's window no longer covers. It is silence, and wins its gateway no head start.
+        if (verdict.word().sight() instanceof SignedVerdict.Sight(long seen, long branch)
+                && (seen < offer.leastSeen || !gateway.post().isCurrent(seen, branch, offer.deadlineMs - nowMs()))) {
+            toRenew.putIfAbsent(offer, loop.nanoTime() + RENEWAL_NANOS);
+            return;
+        }
         if (offer.stage instanceof OnOffer standing) post.answered(standing.letter(), from);
         offer.queue.answered(offer);
         close(offer, new PaymentEvent.Said(verdict, offer.deadlineMs));
@@ -206,12 +231,17 @@ public final class Offers {
     public void tick() {
         while (!byEnd.isEmpty() && leftMs(byEnd.first()) <= 0) giveUp(byEnd.first());
         queues.values().forEach(this::advance);
+        while (!toRenew.isEmpty() && loop.nanoTime() - toRenew.firstEntry().getValue() >= 0)
+            repeat(toRenew.pollFirstEntry().getKey());
         while (!bySending.isEmpty()
-                && bySending.getFirst().stage instanceof OnOffer(Letter letter, long sentNanos)
-                && loop.nanoTime() - sentNanos >= REPEAT_NANOS) {
-            post.repeat(bySending.getFirst().payee(), letter);
-            sent(bySending.getFirst(), letter);
-        }
+                && bySending.getFirst().stage instanceof OnOffer standing
+                && loop.nanoTime() - standing.sentNanos() >= REPEAT_NANOS) repeat(bySending.getFirst());
+    }
+
+    private void repeat(OpenOffer offer) {
+        if (!(offer.stage instanceof OnOffer standing)) return;
+        post.repeat(offer.payee(), standing.letter());
+        sent(offer, standing.letter());
     }
 
     /// Ledger time may stand still, and giving up is always safe.
@@ -263,6 +293,7 @@ public final class Offers {
         byId.computeIfPresent(terms.id, (_, all) -> all.remove(terms) && all.isEmpty() ? null : all);
         byEnd.remove(offer);
         bySending.remove(offer);
+        toRenew.remove(offer);
         if (offer.stage instanceof OnOffer standing) post.withdraw(terms.payee, standing.letter());
         offer.listeners.forEach(each -> each.accept(heard));
     }

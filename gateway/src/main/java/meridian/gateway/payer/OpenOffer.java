@@ -35,13 +35,17 @@ final class OpenOffer {
     /// The same by the monotonic clock. It changes only while the offer is in no sorted set.
     long endNanos;
 
+    /// An acceptance must have seen this height, so that it knows of all that was paid 2 s before the offer.
+    final long leastSeen;
+
     private final long number;
 
-    OpenOffer(Offers.Bid bid, PayeeQueue queue, Stage stage, long endNanos, long number) {
+    OpenOffer(Offers.Bid bid, PayeeQueue queue, Stage stage, long endNanos, long leastSeen, long number) {
         this.bid = bid;
         this.queue = queue;
         this.stage = stage;
         this.endNanos = endNanos;
+        this.leastSeen = leastSeen;
         this.number = number;
         deadlineMs = bid.deadlineMs();
         listeners.add(bid.listener());

@@ -36,6 +36,9 @@ final class OpenPayment {
     @Nullable
     Ticket ticket;
 
+    /// Whether the record has had its end.
+    boolean isInRecord;
+
     OpenPayment(CallPart.Slot first, Cohort cohort) {
         plan = first.plan;
         terms = first.part().terms;

@@ -16,6 +16,11 @@ sealed interface PayWay {
                 : known;
     }
 
+    /// Whether they are queued payments, which no silence rejects and no lack of funds declines.
+    default boolean mayWait() {
+        return false;
+    }
+
     /// In their order, and with no word to their payees.
     ///
     /// @param isFile whether there is an order to keep, among them or with other calls
@@ -24,7 +29,8 @@ sealed interface PayWay {
     /// Each once its payee's bank has accepted it.
     ///
     /// @param isShownFirst otherwise it is a pacs.009, whose payee's system gets it once it is paid
-    record ByOffer(OfferParts parts, boolean isShownFirst) implements PayWay {}
+    /// @param mayWait whether its offers are to say so. They do only under version 5 of the rules
+    record ByOffer(OfferParts parts, boolean isShownFirst, boolean mayWait) implements PayWay {}
 
     /// A bank cannot refuse a return. Its feed still tells it that a message belongs to the credit.
     record AsReturn(BeforeSigning hook) implements PayWay {}

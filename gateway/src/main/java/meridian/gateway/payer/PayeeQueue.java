@@ -22,6 +22,9 @@ final class PayeeQueue {
 
     private static final long QUICK_NANOS = 1_000_000_000;
 
+    /// The verdicts of a gateway that is short of CPU come in bursts, which may be this far apart.
+    private static final long LULL_NANOS = 3 * QUICK_NANOS;
+
     /// One that says nothing for this long is down, and gets all offers when it is back.
     private static final long SILENT_NANOS = 8 * QUICK_NANOS;
 
@@ -38,6 +41,7 @@ final class PayeeQueue {
     private final Headroom room;
     private long sent;
     private long heardNanos;
+    private long overrunNanos;
     private boolean worksInTurn;
     private boolean hasRunOut;
 
@@ -47,7 +51,7 @@ final class PayeeQueue {
     PayeeQueue(LongSupplier clock) {
         this.clock = clock;
         room = new Headroom(Bounds.OFFERS, clock);
-        heardNanos = clock.getAsLong() - SILENT_NANOS;
+        heardNanos = overrunNanos = clock.getAsLong() - SILENT_NANOS;
     }
 
     /// Whether a new one would only wait in vain too, or crowd out those to other payees.
@@ -71,7 +75,10 @@ final class PayeeQueue {
 
     boolean mayLeave() {
         if (isLate() && clock.getAsLong() - heardNanos >= QUICK_NANOS) worksInTurn = false;
-        return (isLate() && !worksInTurn) || room.admits(Bounds.OFFER_COST);
+        if (isLate() && !worksInTurn && !isOverrun()) return true;
+        boolean fits = room.admits(Bounds.OFFER_COST);
+        if (!fits && isOverrun()) overrunNanos = clock.getAsLong();
+        return fits;
     }
 
     void sent(OpenOffer offer) {
@@ -107,6 +114,14 @@ final class PayeeQueue {
         if (left == null) return;
         left.permit.drop();
         worksInTurn |= unreached.size() > FEW && clock.getAsLong() - heardNanos < SILENT_NANOS;
+        if (unreached.size() > FEW && clock.getAsLong() - heardNanos < LULL_NANOS) overrunNanos = clock.getAsLong();
+    }
+
+    /// Offers have run out before it came to them, while it was answering others. So more at once would not help,
+    /// whatever its pauses and its order suggest. That holds for as long as offers have to wait.
+    private boolean isOverrun() {
+        long now = clock.getAsLong();
+        return now - overrunNanos < LULL_NANOS && now - heardNanos < LULL_NANOS;
     }
 
     private boolean isLate() {

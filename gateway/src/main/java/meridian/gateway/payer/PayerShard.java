@@ -16,11 +16,16 @@ import meridian.client.Status;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Settlement;
+import meridian.gateway.iso.Verdict;
 import meridian.gateway.iso.legacy.EarlierPayments;
+import meridian.gateway.limit.Spender;
 import meridian.gateway.payer.CallPart.Slot;
 import meridian.gateway.payer.Lots.Want;
 import meridian.gateway.payer.PaymentState.Goal;
+import meridian.gateway.record.PaymentLog;
+import meridian.gateway.shard.Convoy;
 import meridian.gateway.shard.Shard;
+import meridian.gateway.tally.MessageTally;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.port.Loop;
@@ -46,7 +51,8 @@ final class PayerShard implements Shard.Worker<Runnable> {
             @Nullable AccountId from,
             int payee,
             @Nullable Obstacle obstacle,
-            Await await) {
+            Await await,
+            @Nullable Spender spender) {
         static Sameness of(PaymentPlan plan, PayTerms terms) {
             Instruction sent = plan.sent();
             return new Sameness(
@@ -57,20 +63,30 @@ final class PayerShard implements Shard.Worker<Runnable> {
                     sent.from(),
                     requireNonNull(plan.text()).payee(),
                     sent.obstacle(),
-                    terms.await());
+                    terms.await(),
+                    terms.spender());
         }
     }
 
     private final Shard<Runnable> shard;
     private final LedgerErrands ledger;
+    private final LimitErrands limits;
     private final OfferErrands offers;
+    private final Convoy<OpenPayment> convoy;
+    private final MessageTally tally;
     private final Map<Object, OpenPayment> joinable = new HashMap<>();
     private final SequencedSet<OrderedFile> movedFiles = new LinkedHashSet<>();
 
-    PayerShard(Loop loop, EarlierPayments earlier) {
+    PayerShard(Loop loop, EarlierPayments earlier, MessageTally tally, PaymentLog log) {
+        this.tally = tally;
         shard = new Shard<>(loop, this);
         ledger = new LedgerErrands(shard, earlier, this::step);
-        offers = new OfferErrands((payment, event) -> shard.send(() -> step(payment, event)));
+        convoy = new Convoy<>(loop, held -> {
+            held.forEach(each -> ledger.want(Want.SUBMISSION, each));
+            ledger.flush();
+        });
+        limits = new LimitErrands(loop, ledger);
+        offers = new OfferErrands(log, (payment, event) -> shard.send(() -> step(payment, event)));
     }
 
     /// Any thread may call it.
@@ -86,6 +102,7 @@ final class PayerShard implements Shard.Worker<Runnable> {
     @Override
     public void flush() {
         while (!movedFiles.isEmpty()) movedFiles.removeFirst().advance(ledger, this::step);
+        limits.flush();
         ledger.flush();
         offers.flush();
     }
@@ -177,12 +194,12 @@ final class PayerShard implements Shard.Worker<Runnable> {
             case PaymentState.Searching _ -> ledger.want(Want.SEARCH, payment);
             case PaymentState.Fetching fetching -> ledger.fetch(payment, fetching.ids());
             case PaymentState.Doubting(Settlement paid) -> ledger.readKeptMark(payment, paid.id());
+            case PaymentState.Counting _ -> limits.want(payment);
             case PaymentState.Confirming _ -> ledger.want(Want.ROSTER, payment);
             case PaymentState.Asking asking -> offers.offer(payment, asking);
             case PaymentState.Saving saving -> offers.save(payment, saving);
             case PaymentState.Submitted _ -> {
-                if (payment.cohort.file == null)
-                    ledger.want(payment.machine.isResent() ? Want.RESUBMISSION : Want.SUBMISSION, payment);
+                if (payment.cohort.file == null) submit(payment);
             }
             case PaymentState.Telling(Settlement paid) -> {
                 forget(payment);
@@ -194,10 +211,19 @@ final class PayerShard implements Shard.Worker<Runnable> {
         }
     }
 
+    /// Only what has waited for its payee anyway waits for the convoy too.
+    private void submit(OpenPayment payment) {
+        if (payment.machine.isResent()) ledger.want(Want.RESUBMISSION, payment);
+        else if (!(payment.terms.way() instanceof PayWay.ByOffer && convoy.holds(payment)))
+            ledger.want(Want.SUBMISSION, payment);
+    }
+
     /// A resend that has joined has its own time and may have a later deadline, so it begins anew rather than share
     /// what a lack of time has left pending.
     private void end(OpenPayment payment, Settlement settlement) {
         close(payment);
+        count(payment, settlement);
+        LimitErrands.ended(payment, settlement);
         boolean isLeftPending = settlement.answer().status() == Status.PENDING
                 && !settlement.answer().reason().equals(Settlement.NOT_SAVED);
         for (Slot slot : payment.slots) {
@@ -206,6 +232,14 @@ final class PayerShard implements Shard.Worker<Runnable> {
             else if (isLeftPending) begin(List.of(slot), terms, new Cohort(null));
             else slot.answer(settlement.asReplay(), payment.machine.verdict());
         }
+    }
+
+    /// An outcome counts where it was brought about, and whatever is left open counts each time.
+    private void count(OpenPayment payment, Settlement settlement) {
+        if (settlement.answer().replayed()) return;
+        int payee = payment.payeeBy(settlement.stored());
+        boolean isKnown = payment.terms.gateway().roster().hasBank(payee);
+        tally.sent(isKnown ? payee : MessageTally.OTHER_BANKS, Verdict.of(settlement.answer()));
     }
 
     private void fail(OpenPayment payment, RuntimeException cause) {

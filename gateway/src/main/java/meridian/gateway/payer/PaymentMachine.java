@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import meridian.client.Answer;
+import meridian.client.Reasons;
 import meridian.client.Rival;
 import meridian.client.Status;
 import meridian.gateway.iso.Decision;
@@ -22,6 +23,7 @@ import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Stored;
 import meridian.gateway.letter.SignedVerdict;
+import meridian.gateway.limit.Debit;
 import meridian.gateway.payer.PaymentEvent.Answered;
 import meridian.gateway.payer.PaymentEvent.Conclude;
 import meridian.gateway.payer.PaymentEvent.Failed;
@@ -35,6 +37,7 @@ import meridian.gateway.payer.PaymentEvent.Used;
 import meridian.gateway.payer.PaymentState.Asking;
 import meridian.gateway.payer.PaymentState.Behind;
 import meridian.gateway.payer.PaymentState.Confirming;
+import meridian.gateway.payer.PaymentState.Counting;
 import meridian.gateway.payer.PaymentState.Doubting;
 import meridian.gateway.payer.PaymentState.Ended;
 import meridian.gateway.payer.PaymentState.Fetching;
@@ -92,6 +95,15 @@ final class PaymentMachine {
     /// Its own id is used, so that submitting it can pay nothing more.
     private boolean isResent;
 
+    /// The writer has turned its acceptance down, so unless its id is used its payee is asked again.
+    private boolean isStale;
+
+    /// Of its latest offer.
+    private long deadlineMs;
+
+    /// Under which its token's limits have admitted it.
+    private @Nullable UUID admittedId;
+
     private boolean hasLooked;
     private int submissions;
 
@@ -100,6 +112,7 @@ final class PaymentMachine {
         this.terms = terms;
         sent = plan.sent();
         decision = plan.decision();
+        deadlineMs = sent.deadlineMs();
     }
 
     PaymentState next(PaymentState state, PaymentEvent event) {
@@ -113,6 +126,8 @@ final class PaymentMachine {
             case Searching(List<UUID> keys) when event instanceof Found(Map<UUID, UUID> found) -> searched(keys, found);
             case Fetching fetch when event instanceof Held(Map<UUID, Stored> held) -> fetched(fetch.goal(), held);
             case Doubting(Settlement paid) when event instanceof Told(boolean isSafe) -> end(asTold(paid, isSafe));
+            case Counting counting when event instanceof GoOn -> admitted(counting.debit());
+            case Counting counting when event instanceof NoVerdict(Obstacle why) -> without(counting.pay(), why);
             case Confirming(Decision.Pay pay) when event instanceof GoOn -> ask(pay);
             case Confirming(Decision.Pay pay) when event instanceof NoVerdict(Obstacle why) -> without(pay, why);
             case Asking ask when event instanceof NoVerdict(Obstacle why) -> without(ask.pay(), why);
@@ -174,7 +189,10 @@ final class PaymentMachine {
         for (UUID id : plan.ids()) {
             if (plan.ids().size() > 1 && !SealNames.isOfAName(id)) ids.add(id);
         }
-        return glance(Goal.SEARCH, ids, ids.size() == 1 || !terms.isFile());
+        boolean isLocal = ids.size() <= 1 || !terms.isFile();
+        // What the writer finds has been counted against its token's sum by then.
+        if (terms.spender() != null) ids.addAll(plan.ids());
+        return glance(Goal.SEARCH, ids, isLocal);
     }
 
     private PaymentState glance(Goal goal, List<UUID> ids, boolean isLocal) {
@@ -268,7 +286,20 @@ final class PaymentMachine {
         };
     }
 
+    private PaymentState admitted(Debit debit) {
+        admittedId = debit.id();
+        return act();
+    }
+
     private PaymentState act() {
+        if (terms.spender() != null
+                && decision instanceof Decision.Pay pay
+                && !pay.id().equals(admittedId))
+            return new Counting(pay, new Debit(pay.id(), requireNonNull(sent.from()), sent.amount()));
+        if (isStale && !isResent && decision instanceof Decision.Accepted stale) {
+            isStale = false;
+            return new Asking(stale.pay(), requireNonNull(offered), deadlineMs);
+        }
         if (heard != null || terms.isUnasked()) return submit();
         if (!(decision instanceof Decision.Pay pay)) return hear(decision);
         if (plan.text() != null) return plan.text().seemsSuspended() ? new Confirming(pay) : ask(pay);
@@ -280,12 +311,15 @@ final class PaymentMachine {
 
     private PaymentState ask(Decision.Pay pay) {
         offered = terms.keys().seal(pay.content());
-        return new Asking(pay, offered);
+        return new Asking(pay, offered, deadlineMs);
     }
 
-    private PaymentState without(Decision.Pay pay, Obstacle why) {
-        return hear(
-                why.canReject() ? new Decision.Reject(pay.id(), pay.content(), why) : new Decision.Wait(pay.id(), why));
+    private PaymentState without(Decision.Pay pay, Obstacle given) {
+        Obstacle why = verdict != null && given == Obstacle.TOO_LATE_TO_ASK ? Obstacle.NOT_PAID_IN_TIME : given;
+        verdict = null;
+        // The queue alone says when a payment that may wait has run out.
+        boolean rejects = why.canReject() && !terms.way().mayWait();
+        return hear(rejects ? new Decision.Reject(pay.id(), pay.content(), why) : new Decision.Wait(pay.id(), why));
     }
 
     private PaymentState judged(Asking ask, Said said) {
@@ -293,8 +327,11 @@ final class PaymentMachine {
         verdict = said.verdict();
         SignedVerdict.Word word = verdict.word();
         if (!word.accepts()) return hear(new Decision.Refused(pay.id(), pay.content(), word.code()));
-        long payByMs = Math.min(said.deadlineMs(), word.payByMs());
+        deadlineMs = said.deadlineMs();
+        long payByMs = Math.min(deadlineMs, word.payByMs());
         var transfer = new Decision.Accepted(pay, verdict.account(), payByMs, terms.isBankTransfer());
+        if (word.sight() instanceof SignedVerdict.Sight(long seen, long branch))
+            transfer = transfer.seenThrough(seen, branch);
         return terms.isBankTransfer() ? new Saving(transfer, ask.seal()) : hear(transfer);
     }
 
@@ -317,6 +354,12 @@ final class PaymentMachine {
             return submissions < MOST_SUBMISSIONS
                     ? new Looking(Goal.SEARCH)
                     : end(Settlement.uncertified(decision.id(), Status.PENDING, CONTENDED));
+        }
+        // A spare hears this of all that its writer had yet to answer, so the transfer may be on its way.
+        if (answer.status() == Status.PENDING && Reasons.needsNewAcceptance(answer.reason())) {
+            isStale = true;
+            isResent = false;
+            return new Looking(Goal.SEARCH);
         }
         boolean isAnothers = answer.status() == Status.CONFLICT
                 || (answer.status() == Status.CANCELLED && !(decision instanceof Decision.Rejection));

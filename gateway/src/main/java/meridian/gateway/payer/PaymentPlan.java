@@ -1,11 +1,15 @@
 package meridian.gateway.payer;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import meridian.gateway.iso.Decider;
 import meridian.gateway.iso.Decision;
 import meridian.gateway.iso.Instruction;
+import meridian.gateway.record.PaymentLog;
+import meridian.gateway.record.TextFields;
 import meridian.protocol.operation.Operation;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +33,13 @@ record PaymentPlan(
     ///
     /// @param latestMs the deadline to which its offer may be prolonged
     /// @param seemsSuspended whether the payee was, by the roster that the call found
-    record Text(int payee, byte[] xml, long latestMs, boolean seemsSuspended) {}
+    record Text(TextFields fields, int payee, byte[] xml, long latestMs, boolean seemsSuspended) {}
+
+    /// Of one that is paid by offer.
+    PaymentLog.Outgoing forRecord() {
+        Text offer = requireNonNull(text);
+        return new PaymentLog.Outgoing(sent, offer.payee, offer.fields, offer.xml);
+    }
 
     static PaymentPlan of(Instruction sent, @Nullable Text text, PayTerms terms) {
         Decider decider = terms.decider();

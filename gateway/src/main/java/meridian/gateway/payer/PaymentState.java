@@ -5,6 +5,7 @@ import java.util.UUID;
 import meridian.gateway.iso.Decision;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Settlement;
+import meridian.gateway.limit.Debit;
 
 /// What a [PaymentMachine] waits for. To enter a state is to ask its one question, and one [PaymentEvent] answers
 /// that. So no answer can come late or twice.
@@ -29,7 +30,7 @@ sealed interface PaymentState {
             case Glancing each -> each.goal == Goal.SEARCH;
             case Looking each -> each.goal == Goal.SEARCH;
             case Fetching each -> each.goal == Goal.SEARCH || each.goal == Goal.ACT;
-            case New _, Searching _, Confirming _, Asking _, Saving _, Submitted _ -> true;
+            case New _, Searching _, Counting _, Confirming _, Asking _, Saving _, Submitted _ -> true;
             case Behind _, Doubting _, Telling _, Ended _, Broken _ -> false;
         };
     }
@@ -57,11 +58,14 @@ sealed interface PaymentState {
     /// Whether the message of a transfer that has paid was ever on two disks.
     record Doubting(Settlement paid) implements PaymentState {}
 
+    /// Whether its token's limits admit it.
+    record Counting(Decision.Pay pay, Debit debit) implements PaymentState {}
+
     /// A roster that is no older than its call. Only that may call its payee suspended, which rejects it for good.
     record Confirming(Decision.Pay pay) implements PaymentState {}
 
     /// The payee's verdict, or why there is none. [Offers] has it meanwhile, queued or on offer.
-    record Asking(Decision.Pay pay, Seal seal) implements PaymentState {}
+    record Asking(Decision.Pay pay, Seal seal, long deadlineMs) implements PaymentState {}
 
     /// The disk, which must have the message of a pacs.009 or a return before its transfer is signed.
     record Saving(Decision.Accepted transfer, Seal seal) implements PaymentState {}

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 import meridian.client.UnavailableException;
 import meridian.client.host.HostedGateway;
+import meridian.gateway.access.TokenLimits;
 import meridian.gateway.api.EmbeddedRoutes;
 import meridian.gateway.iso.Drafts;
 import meridian.gateway.iso.IsoSettings;
@@ -44,6 +46,19 @@ public final class Messages {
     /// @param ack to give to the next poll, once these are stored
     public record Page(List<InboxMessage> messages, long ack) {}
 
+    /// One page of a search.
+    ///
+    /// @param nextPage to give as the filter `page`, or empty if there are no more
+    /// @param isComplete false if rows may be missing, as while the bank's other gateway is down
+    public record Found(List<PaymentRow> payments, String nextPage, boolean isComplete) {}
+
+    /// The next final outcomes. One may come more than once.
+    ///
+    /// @param voidFromHeight 0 unless there has been a restart ceremony. Then what was told from this height on is
+    ///     void, unless it is told again
+    /// @param cursor to store together with what is booked, and to give to the next call at any gateway
+    public record Outcomes(List<PaymentRow> outcomes, long voidFromHeight, String cursor) {}
+
     private final Routes routes;
 
     public Messages(Routes routes) {
@@ -55,19 +70,41 @@ public final class Messages {
     /// @param paymentKey the file of the bank's payment key, beside which the secret of its seals is kept
     /// @param directory the bank's `directory.csv`, which need not exist
     public static Messages open(HostedGateway hosted, Path paymentKey, Path directory, IsoSettings settings) {
+        return open(hosted, paymentKey, directory, settings, "payments", TokenLimits.NONE);
+    }
+
+    /// The same within limits. It shares its sum for a day with the bank's tokens of this name. The program has the
+    /// payment key, so they guard against its mistakes, and not against whoever controls it.
+    public static Messages open(
+            HostedGateway hosted,
+            Path paymentKey,
+            Path directory,
+            IsoSettings settings,
+            String token,
+            TokenLimits limits) {
         var roster = hosted.gateway()
                 .confirmRoster(OPENING)
                 .exceptionally(_ -> hosted.gateway().roster())
                 .join();
         if (!roster.hasBank(hosted.gateway().bank())) throw new UnavailableException("no node has proven the roster");
-        return new Messages(new EmbeddedRoutes(hosted, roster, paymentKey, directory, settings)::call);
+        return new Messages(new EmbeddedRoutes(hosted, roster, paymentKey, directory, settings, token, limits)::call);
     }
 
     /// Sends a message of any type, and again while any of it is not final and there is time.
     public Sent send(byte[] xml, Duration timeout) throws InterruptedException {
+        return send(xml, timeout, _ -> false);
+    }
+
+    /// The bank's payments that may wait.
+    public WaitingPayments queue() {
+        return new WaitingPayments(this, routes);
+    }
+
+    Sent send(byte[] xml, Duration timeout, Predicate<Sent.Status> suffices) throws InterruptedException {
         long startNanos = System.nanoTime();
         Sent sent = sendOnce(xml, timeout);
-        while (!sent.statuses().stream().allMatch(each -> each.isFinal() || each.isExpired())) {
+        while (!sent.statuses().stream()
+                .allMatch(each -> each.isFinal() || each.isExpired() || each.isOverLimit() || suffices.test(each))) {
             Duration left = timeout.minusNanos(System.nanoTime() - startNanos).minus(PAUSE);
             if (left.compareTo(PAUSE) < 0) break;
             Thread.sleep(PAUSE);
@@ -79,6 +116,27 @@ public final class Messages {
     /// The same with one call, as for a pacs.028, whose answer may well be `PDNG`.
     public Sent sendOnce(byte[] xml, Duration timeout) throws InterruptedException {
         return Sent.read(routes.call("/v1/messages?timeout_ms=" + millis(timeout), xml));
+    }
+
+    /// Has all the bank's gateways reject instant offers with `AB08`, until [#signOn]. Over HTTP it takes the scope
+    /// `operate`.
+    public void signOff() throws InterruptedException {
+        sign("/v1/sign-off");
+    }
+
+    public void signOn() throws InterruptedException {
+        sign("/v1/sign-on");
+    }
+
+    /// It names the state that it changes, since an attempt that a frozen gateway holds must not undo a later call.
+    private void sign(String path) throws InterruptedException {
+        long changes = Json.integer(Json.parse(routes.call("/v1/sign-offs" + READ, null)), "changes");
+        var _ = routes.call(path + "?changes=" + changes, new byte[0]);
+    }
+
+    /// The answer of `GET /v1/limits`: the limited tokens, and what each has used today.
+    public JsonNode limits() throws InterruptedException {
+        return Json.parse(routes.call("/v1/limits" + READ, null));
     }
 
     /// Waits for messages to this bank. The gateway listens from the first call.
@@ -97,6 +155,35 @@ public final class Messages {
         JsonNode page = Json.parse(routes.call("/v1/inbox?" + query + "&timeout_ms=" + millis(timeout), null));
         return new Page(
                 page.path("messages").valueStream().map(InboxMessage::new).toList(), Json.integer(page, "ack"));
+    }
+
+    /// Searches the bank's record of payments, the newest first.
+    ///
+    /// @param filters as `GET /v1/payments` names them, such as `id`, `iban`, `amount` and `date`
+    public Found find(Map<String, String> filters, Duration timeout) throws InterruptedException {
+        var path = new StringBuilder("/v1/payments?timeout_ms=" + millis(timeout));
+        filters.forEach((name, value) ->
+                path.append('&').append(encoded(name)).append('=').append(encoded(value)));
+        JsonNode page = Json.parse(routes.call(path.toString(), null));
+        return new Found(rowsIn(page, "payments"), page.path("next_page").asString(""), Json.bool(page, "complete"));
+    }
+
+    /// Waits for the next final outcomes of payments, both sent and received.
+    ///
+    /// @param cursor that of the last page, or `now`, or null for the oldest outcome that is kept
+    public Outcomes outcomes(@Nullable String cursor, Duration timeout) throws InterruptedException {
+        String position = cursor == null ? "" : "&cursor=" + encoded(cursor);
+        JsonNode page = Json.parse(routes.call("/v1/outcomes?timeout_ms=" + millis(timeout) + position, null));
+        return new Outcomes(
+                rowsIn(page, "outcomes"), page.path("void_from_height").asLong(0), Json.text(page, "cursor"));
+    }
+
+    private static List<PaymentRow> rowsIn(JsonNode page, String field) {
+        return page.path(field).valueStream().map(PaymentRow::new).toList();
+    }
+
+    private static String encoded(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
     }
 
     /// Returns the payment's status so far. Its outcome comes to the inbox.

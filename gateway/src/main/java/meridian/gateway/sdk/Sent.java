@@ -15,6 +15,7 @@ import meridian.gateway.iso.Element;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Return;
+import meridian.gateway.queue.QueueReasons;
 import meridian.protocol.json.Json;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -48,9 +49,19 @@ public record Sent(List<Status> statuses, String text) {
             return !status.equals("PDNG") && !status.equals("pending");
         }
 
+        /// It waits on two disks, and goes without being sent again.
+        public boolean isQueued() {
+            return reason.equals(QueueReasons.QUEUED);
+        }
+
         /// It lies before the bank's horizon of ids. It may have been paid, and no resend will tell.
         public boolean isExpired() {
             return reason.equals(Reasons.ID_EXPIRED);
+        }
+
+        /// The caller's token may not pay it, or not today. Its id is unused.
+        public boolean isOverLimit() {
+            return Reasons.isLimit(reason);
         }
 
         /// It is of a whole message, which was not sent since its document holds a pacs.008 too.

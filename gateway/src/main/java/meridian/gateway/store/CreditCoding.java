@@ -10,6 +10,7 @@ import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Ticket;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Reference;
+import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +20,13 @@ final class CreditCoding {
     private static final int SEALED = 1;
     private static final int LONG_REF = 2;
 
-    /// It is shorter than an id, as in release 5.0.0.
-    private static final int GIST_KEY_BYTES = 15;
+    private static final int FORMER_GIST_KEY_BYTES = 15;
+
+    /// Above the key of every height, and below nearly all of release 5.0.0's.
+    static final byte[] FIRST_FORMER_GIST = {0, 0, 1};
+
+    /// Above all keys of parties.
+    static final byte[] END_OF_GISTS = Bytes.fromHex("ff".repeat(16), 16).array();
 
     private static final Ticket.Ref NO_REF = new Ticket.Ref(0, 0);
 
@@ -30,8 +36,27 @@ final class CreditCoding {
         return Ticket.writeId(new Writer(2 * Long.BYTES), id).toBytes();
     }
 
-    static byte[] keyOf(Ticket.Ref offer) {
-        return Arrays.copyOf(offer.encoded(), GIST_KEY_BYTES);
+    /// Below all its keys.
+    static byte[] startOf(int volume) {
+        return new Writer(Integer.BYTES).u32(volume).toBytes();
+    }
+
+    static byte[] keyOf(int volume, UUID id) {
+        return Ticket.writeId(new Writer(20).u32(volume), id).toBytes();
+    }
+
+    /// Within one block 64 bits of the ref are enough.
+    static byte[] keyOf(GistKey gist) {
+        return new Writer(16).u64(gist.height()).i64(gist.offer().low()).toBytes();
+    }
+
+    static byte[] firstGistOf(long height) {
+        return new Writer(Long.BYTES).u64(height).toBytes();
+    }
+
+    /// That of release 5.0.0, whose parties are taken over as they are.
+    static byte[] formerKeyOf(Ticket.Ref offer) {
+        return Arrays.copyOf(offer.encoded(), FORMER_GIST_KEY_BYTES);
     }
 
     static byte[] ofCredits(List<Fate> credits) {
@@ -52,21 +77,30 @@ final class CreditCoding {
         return credits;
     }
 
-    static byte[] ofUnpaid(List<Fate> unpaid) {
-        return new Writer().list(unpaid).toBytes();
+    /// @param volume the last one at the time, which says what ceremonies may have voided them since
+    record Unpaid(List<Fate> fates, int volume) {}
+
+    static byte[] ofUnpaid(List<Fate> unpaid, int volume) {
+        return new Writer().list(unpaid).u32(volume).toBytes();
     }
 
-    static List<Fate> unpaidIn(byte @Nullable [] row) {
-        return row == null ? List.of() : Reader.decode(row, in -> in.list(in.remaining(), Fate::read));
+    static Unpaid unpaidIn(byte[] row) {
+        return Reader.decode(row, in -> new Unpaid(in.list(in.remaining(), Fate::read), in.u32()));
     }
 
-    static byte[] prefixOfName(long name) {
-        return new Writer(Long.BYTES).i64(name).toBytes();
+    static byte[] prefixOfName(int volume, long name) {
+        return new Writer(12).u32(volume).i64(name).toBytes();
     }
 
     /// The payments of a name are in the order of their payers, and each payer's in that of the ledger.
-    static byte[] keyOfName(long name, int payer, long height, int index) {
-        return new Writer(24).i64(name).u32(payer).u64(height).u32(index).toBytes();
+    static byte[] keyOfName(int volume, long name, int payer, long height, int index) {
+        return new Writer(28)
+                .u32(volume)
+                .i64(name)
+                .u32(payer)
+                .u64(height)
+                .u32(index)
+                .toBytes();
     }
 
     static byte[] ofNamed(Fate paid) {
@@ -77,7 +111,7 @@ final class CreditCoding {
 
     static Fate namedIn(byte[] key, byte[] row) {
         var place = new Reader(key);
-        place.skip(Long.BYTES);
+        place.skip(Integer.BYTES + Long.BYTES);
         return Reader.decode(
                 row, in -> readMovement(in, Ticket.readId(in), place.u32(), place.u64(), place.u32(), false));
     }

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import meridian.gateway.iso.Gist;
-import meridian.gateway.letter.Ticket;
+import meridian.gateway.iso.Original;
 import org.jspecify.annotations.Nullable;
 
 /// A bank's credits, and the offers that it has seen end, for one life of its exchange. Any thread may call it, and no
@@ -43,12 +43,16 @@ public interface CreditIndex {
     void remember(List<Fate> unpaid);
 
     /// Each follows from its offer, so no restart of the ledger voids it.
-    void keepGists(Map<Ticket.Ref, Gist> gists);
+    void keepGists(Map<GistKey, Gist> gists);
+
+    /// Takes the credit at this place back from the feed, if it is below the floor. Nobody is told of it.
+    void bringBack(Original.Place place);
 
     /// Its message has shown that what the feed took for a plain reference is a seal.
     void shownToBeSealed(Fate credit);
 
-    /// Reads one page of the feed again, for its accepted credits that the index has. Null if that has failed.
+    /// Reads one page of the feed again, for its accepted credits that the index has, or has forgotten. Null if that
+    /// has failed.
     void acceptedFrom(long height, Consumer<@Nullable CreditPage> then);
 
     /// Completes on any thread, with whether it would now survive a power cut. It is refused before [Follower#begins].

@@ -3,7 +3,6 @@ package meridian.gateway.store;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import meridian.gateway.letter.Ticket;
 
 /// Keys to look up in the [CreditIndex] at one height.
 ///
@@ -11,11 +10,6 @@ import meridian.gateway.letter.Ticket;
 /// @param patience after this it is dropped, unanswered
 /// @param names short names, of payments from and to this bank
 /// @param ownNames short names, each for the last payment that this bank has made under it
-/// @param gists refs of paid offers
+/// @param gists of paid offers
 public record CreditQuery(
-        long onceRead,
-        Duration patience,
-        List<UUID> ids,
-        List<Long> names,
-        List<Long> ownNames,
-        List<Ticket.Ref> gists) {}
+        long onceRead, Duration patience, List<UUID> ids, List<Long> names, List<Long> ownNames, List<GistKey> gists) {}

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import meridian.gateway.iso.Gist;
-import meridian.gateway.letter.Ticket;
 
 /// The answer to a [CreditQuery]. A key that found nothing is left out.
 ///
@@ -14,7 +13,7 @@ public record CreditsFound(
         Map<UUID, List<Fate>> byId,
         Map<Long, List<Fate>> byName,
         Map<Long, UUID> lastOwn,
-        Map<Ticket.Ref, Gist> gists,
+        Map<GistKey, Gist> gists,
         Seen seen) {
     public List<Fate> fatesOf(UUID id) {
         return byId.getOrDefault(id, List.of());

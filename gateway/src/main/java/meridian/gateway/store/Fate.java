@@ -40,6 +40,11 @@ public record Fate(
     /// The reason if an offer's id has paid its amount under another seal.
     public static final String UNDER_ANOTHER_REF = "paid_under_another_ref";
 
+    /// The reasons of a credit to which its payee has not agreed.
+    public static final String TO_ANOTHER_ACCOUNT = "paid_to_another_account";
+
+    public static final String THOUGH_REJECTED = "paid_though_rejected";
+
     private static final int MAX_TEXT_BYTES = 64;
     private static final int SEALED = 1;
 

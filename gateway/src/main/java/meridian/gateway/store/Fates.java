@@ -18,9 +18,6 @@ public final class Fates {
     /// `ACSC` the customer would be credited twice.
     private static final Verdict OTHER_REF = Verdict.rejected("AM05", Fate.UNDER_ANOTHER_REF);
 
-    /// By a cancel that seals nothing, and so ends every offer of its id alike.
-    private static final Verdict CANCELLED = Verdict.rejected("DS02", "cancelled");
-
     /// Of one payer under one id. An honest one makes no more.
     private static final int MOST_OUSTED = 16;
 
@@ -35,7 +32,7 @@ public final class Fates {
             if (fate.ref().equals(ticket.ref())) return fate;
             // That the id went to something else than another offer does not say that it is not this one's.
             if (fate.verdict().equals(ID_REUSED)) continue;
-            if (fate.verdict().equals(CANCELLED)) return endedBy(fate, ticket, amount, CANCELLED);
+            if (fate.verdict().equals(Verdict.CANCELLED)) return endedBy(fate, ticket, amount, Verdict.CANCELLED);
             boolean paidAsMuch =
                     fate.isCredit() && ticket.ref().isOf(ticket.payer(), ticket.id(), ticket.seal(), fate.amount());
             return endedBy(fate, ticket, amount, paidAsMuch ? OTHER_REF : ID_REUSED);

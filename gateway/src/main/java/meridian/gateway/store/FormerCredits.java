@@ -10,13 +10,14 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import meridian.client.store.DiskFaults;
 import meridian.client.store.RocksLogs;
 import meridian.client.store.RocksResources;
-import meridian.client.table.Table;
 import meridian.client.table.TableChanges;
 import meridian.client.table.TableFolder;
 import meridian.client.view.FeedReader.Position;
+import meridian.gateway.letter.Ticket;
 import meridian.gateway.store.Spool.Mark;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.wire.MalformedException;
@@ -126,7 +127,7 @@ final class FormerCredits {
             long count = 0;
             for (row.seekToFirst(); row.isValid(); row.next()) {
                 if (count++ % 1024 == 0) progress = new Progress(count, Math.max(count, allRows));
-                copy(row.key(), row, doubtedBelow, changes);
+                copy(row.key(), row, doubtedBelow, rows, changes);
                 rows.writeIfMany(changes);
             }
             row.status();
@@ -136,15 +137,16 @@ final class FormerCredits {
         return position;
     }
 
-    private static void copy(byte[] key, RocksIterator row, long doubtedBelow, TableChanges changes) {
+    private static void copy(byte[] key, RocksIterator row, long doubtedBelow, CreditRows rows, TableChanges changes) {
         if (key.length == NAME_KEY_BYTES)
-            CreditRows.addName(ByteBuffer.wrap(key).getLong(NAME_AT), Reader.decode(row.value(), Fate::read), changes);
+            rows.addName(ByteBuffer.wrap(key).getLong(NAME_AT), Reader.decode(row.value(), Fate::read), changes);
         if (key.length != ID_KEY_BYTES) return;
-        List<Fate> known = CreditCoding.unpaidIn(row.value());
+        List<Fate> known = Reader.decode(row.value(), in -> in.list(in.remaining(), Fate::read));
+        UUID id = Reader.decode(key, Ticket::readId);
         List<Fate> credits = known.stream().filter(Fate::isCredit).toList();
         List<Fate> unpaid = known.stream().filter(fate -> !fate.isCredit()).toList();
-        if (!credits.isEmpty()) changes.put(Table.CREDITS, key, CreditCoding.ofCredits(credits));
-        if (!unpaid.isEmpty()) changes.put(Table.UNPAID, key, CreditCoding.ofUnpaid(unpaid));
+        if (!credits.isEmpty()) rows.put(id, credits, changes);
+        if (!unpaid.isEmpty()) rows.putUnpaid(id, unpaid, changes);
         for (Fate fate : unpaid) {
             if (fate.height() < doubtedBelow && mayHideCredit(fate, credits))
                 CreditRows.doubt(fate.height(), true, changes);

@@ -7,7 +7,6 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -16,17 +15,12 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import javax.crypto.AEADBadTagException;
-import javax.crypto.Cipher;
-import javax.crypto.spec.GCMParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
 import meridian.client.post.Letter;
 import meridian.client.store.DiskFaults;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.letter.Ticket;
 import meridian.gateway.store.Spool.Item;
 import meridian.gateway.store.Spool.Side;
-import meridian.protocol.crypto.Hash;
 import meridian.protocol.port.ObjectStore;
 import meridian.protocol.port.ObjectStoreException;
 import meridian.transport.process.DurableFiles;
@@ -42,7 +36,6 @@ record FormerLetters(Path folder, ObjectStore store, String shelf, SaltKeys keys
     private static final System.Logger LOG = System.getLogger(FormerLetters.class.getName());
     private static final Pattern NAME =
             Pattern.compile("(TO|PAID|FROM)-([0-9]{1,5})-([0-9]{1,18})-MRD([0-9a-f]{16})([0-9a-f]{16})(\\.ended)?");
-    private static final int TAG_BYTES = 16;
 
     /// Moves the files into the store, and says whether there were any.
     boolean moveFilesInto(Supplier<KeptRows> store, long nowMs) throws IOException {
@@ -80,8 +73,8 @@ record FormerLetters(Path folder, ObjectStore store, String shelf, SaltKeys keys
     List<String> copyObjectsInto(Supplier<KeptRows> rows) throws ObjectStoreException {
         var copied = new ArrayList<String>();
         for (String name : store.list(shelf)) {
-            byte[] sealed = store.get(name, 0, Letter.MAX_BYTES + TAG_BYTES);
-            byte[] letter = sealed == null ? null : opened(name, sealed);
+            byte[] sealed = store.get(name, 0, Letter.MAX_BYTES + SealedObjects.TAG_BYTES);
+            byte[] letter = sealed == null ? null : SealedObjects.open(keys, name, sealed);
             Item item = letter == null ? null : itemNamed(name.substring(shelf.length() + 1), letter.length);
             if (letter != null && item != null) {
                 rows.get().putBack(item, letter);
@@ -128,23 +121,5 @@ record FormerLetters(Path folder, ObjectStore store, String shelf, SaltKeys keys
                 ref,
                 Long.parseLong(name.group(3)),
                 bytes);
-    }
-
-    /// Null if no secret here has sealed it.
-    private byte @Nullable [] opened(String name, byte[] sealed) {
-        if (sealed.length < TAG_BYTES) return null;
-        for (Hash key : keys.keysOfCopy(name)) {
-            try {
-                Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
-                var nonce = new GCMParameterSpec(TAG_BYTES * Byte.SIZE, new byte[12]);
-                cipher.init(Cipher.DECRYPT_MODE, new SecretKeySpec(key.encoded(), "AES"), nonce);
-                return cipher.doFinal(sealed);
-            } catch (AEADBadTagException _) {
-                // It may be the next secret's.
-            } catch (GeneralSecurityException e) {
-                throw new IllegalStateException("the JDK has AES-GCM", e);
-            }
-        }
-        return null;
     }
 }

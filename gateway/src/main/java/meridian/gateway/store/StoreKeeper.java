@@ -58,6 +58,9 @@ public final class StoreKeeper implements StoreUpkeep {
 
         /// How far the present life is.
         Seen seen();
+
+        /// Rows may have come into the store from files that it had given up.
+        void rowsCame();
     }
 
     private final Gateway gateway;
@@ -76,6 +79,7 @@ public final class StoreKeeper implements StoreUpkeep {
     private final BackupRound preparing;
     private final AtomicLong sentRunOut = new AtomicLong();
     private final AtomicLong receivedRunOut = new AtomicLong();
+    private final AtomicLong secondCredits = new AtomicLong();
     private volatile boolean hasRestored;
     private volatile boolean hasPrepared;
 
@@ -124,6 +128,7 @@ public final class StoreKeeper implements StoreUpkeep {
     public void start() {
         tables.onLateRows(() -> {
             kept.changed();
+            user.rowsCame();
             var _ = preparing.soon(this::lettersCame);
         });
         if (formerCredits.mayExist()) user.use();
@@ -168,6 +173,16 @@ public final class StoreKeeper implements StoreUpkeep {
         return receivedRunOut.get();
     }
 
+    /// How many payments the feed has shown from two banks since the start.
+    public long secondCredits() {
+        return secondCredits.get();
+    }
+
+    @Override
+    public void creditedTwice() {
+        secondCredits.incrementAndGet();
+    }
+
     /// Call it once the last life has ended.
     public void close() {
         tableSeries.close();
@@ -199,7 +214,12 @@ public final class StoreKeeper implements StoreUpkeep {
 
     @Override
     public CompletableFuture<Boolean> backUpLetters() {
-        return kept.backUpNow(() -> disk.holdsLedger() || !settings.sharesDiskWith(data));
+        return kept.backUpNow(this::isBackupASecondDisk);
+    }
+
+    /// It may wait for the disk.
+    public boolean isBackupASecondDisk() {
+        return disk.holdsLedger() || !settings.sharesDiskWith(data);
     }
 
     @Override

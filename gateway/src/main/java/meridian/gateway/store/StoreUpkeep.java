@@ -26,6 +26,9 @@ public interface StoreUpkeep extends Spool.Disk {
     /// Gives a message that has run out to the operator, and counts it. It may wait for the disk.
     void setAside(Spool.Item item, byte[] letter) throws IOException;
 
+    /// Counts one of the [SecondCredits].
+    void creditedTwice();
+
     /// See [Spool#isSharedWith].
     boolean isSharedWith(int bank);
 }

@@ -23,8 +23,8 @@ import meridian.client.table.Tables;
 import meridian.client.view.FeedReader;
 import meridian.client.view.FeedView;
 import meridian.gateway.iso.Gist;
+import meridian.gateway.iso.Original;
 import meridian.gateway.iso.Seal;
-import meridian.gateway.letter.Ticket;
 import meridian.gateway.letter.Unreadable;
 import meridian.gateway.store.CreditPage.Credit;
 import meridian.protocol.port.Loop;
@@ -47,26 +47,35 @@ public final class StoredCredits implements CreditIndex {
     private final StoreUpkeep upkeep;
     private final Consumer<RuntimeException> onFailure;
     private final CreditSieve sieve;
+    private final Trimmer trimmer;
 
     /// What is to be run once a height has been read.
     private final Map<Runnable, Long> waiting = new LinkedHashMap<>();
 
     private @Nullable Follower follower;
-    private volatile FeedReader.@Nullable Seat seat;
+    private FeedReader.@Nullable Seat seat;
+    private @Nullable CreditRows rows;
     private volatile Seen seen = Seen.NOTHING;
     private KeptRows.@Nullable NumberedMark mark;
     private boolean isFollowing;
     private boolean hasEnded;
 
+    /// @param horizon for how long it keeps a credit at least
     /// @param onFailure is told on the store's loop, and must end the life
-    public StoredCredits(Gateway gateway, FeedReader reader, StoredSpool spool, Consumer<RuntimeException> onFailure) {
+    public StoredCredits(
+            Gateway gateway,
+            FeedReader reader,
+            StoredSpool spool,
+            Duration horizon,
+            Consumer<RuntimeException> onFailure) {
         this.gateway = gateway;
         this.reader = reader;
         loop = reader.loop();
         this.spool = spool;
         upkeep = spool.upkeep();
         this.onFailure = onFailure;
-        sieve = new CreditSieve(gateway);
+        sieve = new CreditSieve(gateway, new SecondCredits(gateway, upkeep)::check);
+        trimmer = new Trimmer(gateway, loop, horizon);
     }
 
     /// How far it is. Any thread may ask.
@@ -113,8 +122,21 @@ public final class StoredCredits implements CreditIndex {
     }
 
     @Override
-    public void keepGists(Map<Ticket.Ref, Gist> gists) {
+    public void keepGists(Map<GistKey, Gist> gists) {
         post(() -> new CreditRows(reader.source().open()).keepGists(gists));
+    }
+
+    @Override
+    public void bringBack(Original.Place place) {
+        if (!seen.floor().hides(place.height())) return;
+        var _ = new FeedRecall(gateway)
+                .at(place, FeedReader.PAGE_TIMEOUT)
+                .thenAccept(entry -> entry.map(FeedRecall.Recalled::credit)
+                        .ifPresent(credit -> post(() -> {
+                            var changes = new TableChanges();
+                            var _ = rows().add(List.of(credit), changes);
+                            rows().tables().write(changes);
+                        })));
     }
 
     @Override
@@ -130,18 +152,26 @@ public final class StoredCredits implements CreditIndex {
                 then.accept(null);
                 return;
             }
+            CreditFloor floor = seen.floor();
             var _ = own.pageAt(height)
-                    .whenComplete((page, _) -> post(() -> then.accept(page == null ? null : acceptedIn(page))));
+                    .thenCompose(page -> sieve.accepted(page.entries().stream()
+                                    .filter(entry -> floor.hides(entry.height()))
+                                    .toList())
+                            .thenApply(forgotten -> Map.entry(page, forgotten)))
+                    .whenComplete((read, _) -> post(() -> then.accept(
+                            read == null || !floor.equals(seen.floor())
+                                    ? null
+                                    : acceptedIn(read.getKey(), read.getValue()))));
         });
     }
 
     @Override
     public CompletableFuture<Boolean> putMark(Spool.Mark next) {
-        return spool.onLoop(rows -> {
+        return spool.onLoop(kept -> {
             if (seat == null) return completedFuture(false);
-            mark = rows.putMark(next, mark, loop.wallMillis());
+            mark = kept.putMark(next, mark, loop.wallMillis());
             upkeep.keptChanged();
-            return rows.tables().sync();
+            return kept.tables().sync();
         });
     }
 
@@ -164,9 +194,9 @@ public final class StoredCredits implements CreditIndex {
         });
     }
 
-    /// Only once it has begun. Any thread may ask.
-    CreditRows rows() {
-        return new CreditRows(requireNonNull(seat).tables());
+    /// Only once it has begun.
+    private CreditRows rows() {
+        return requireNonNull(rows);
     }
 
     private void post(Runnable task) {
@@ -200,8 +230,26 @@ public final class StoredCredits implements CreditIndex {
         mark = spool.rows().mark();
         FeedReader.Seat own = reader.join(new View());
         seat = own;
+        rows = new CreditRows(own.tables());
         if (own.nextHeight() == 0) rows().clear();
-        long from = Math.max(1, own.nextHeight());
+        if (own.nextHeight() == 0 && trimmer.maySkip()) skipToHorizon(own);
+        else beginAt(own, Math.max(1, own.nextHeight()));
+    }
+
+    private void skipToHorizon(FeedReader.Seat own) {
+        var _ = trimmer.volumesAtHorizon(own::pageAt)
+                .whenComplete((volumes, _) -> post(() -> {
+                    if (volumes == null) {
+                        loop.after(PAUSE_AFTER_FAILURE, () -> run(() -> skipToHorizon(own)));
+                        return;
+                    }
+                    rows().divide(volumes);
+                    beginAt(own, Math.max(1, volumes.floor().height()));
+                }));
+    }
+
+    private void beginAt(FeedReader.Seat own, long from) {
+        trimmer.begin(rows());
         requireNonNull(follower).begins(from, mark == null ? null : mark.mark());
         repair(own, new ArrayList<>(rows().doubtedHeights()), from);
     }
@@ -211,7 +259,7 @@ public final class StoredCredits implements CreditIndex {
         doubted.removeIf(height -> height >= from);
         if (doubted.isEmpty()) {
             isFollowing = true;
-            advance(new Seen(from - 1, 0, own.restarts(), false));
+            advance(new Seen(from - 1, 0, own.restarts(), false, null, rows().floor()));
             own.follow(from);
             return;
         }
@@ -260,14 +308,13 @@ public final class StoredCredits implements CreditIndex {
 
     private CreditsFound find(CreditQuery query) {
         if (!isFollowing) return new CreditsFound(Map.of(), Map.of(), Map.of(), Map.of(), seen);
-        CreditRows rows = rows();
         Map<UUID, List<Fate>> byId =
-                found(query.ids(), id -> orNull(rows.fatesOf(List.of(id)).getFirst()));
+                found(query.ids(), id -> orNull(rows().fatesOf(List.of(id)).getFirst()));
         return new CreditsFound(
                 byId,
-                found(query.names(), name -> orNull(rows.fatesNamed(name))),
-                found(query.ownNames(), name -> rows.lastNamed(name, gateway.bank())),
-                found(query.gists(), rows::gistOf),
+                found(query.names(), name -> orNull(rows().fatesNamed(name))),
+                found(query.ownNames(), name -> rows().lastNamed(name, gateway.bank())),
+                found(query.gists(), rows()::gistOf),
                 seen);
     }
 
@@ -284,18 +331,20 @@ public final class StoredCredits implements CreditIndex {
         return fates.isEmpty() ? null : fates;
     }
 
-    private CreditPage acceptedIn(FeedView.Stretch page) {
+    private CreditPage acceptedIn(FeedView.Stretch page, List<Fate> forgotten) {
         List<Fate> accepted = page.entries().stream()
+                .filter(entry -> !seen.floor().hides(entry.height()))
                 .filter(entry -> entry.payee() && Seal.isAccepted(entry.reference()))
                 .map(entry -> Fate.ofCredit(entry, true))
                 .toList();
         List<List<Fate>> known = rows().fatesOf(accepted.stream().map(Fate::id).toList());
         var credits = new ArrayList<Credit>();
+        forgotten.forEach(credit -> credits.add(new Credit(credit, true)));
         for (int i = 0; i < accepted.size(); i++) {
             if (known.get(i).contains(accepted.get(i))) credits.add(new Credit(accepted.get(i), true));
         }
         long through = Math.min(page.throughHeight(), seen.height());
-        return new CreditPage(credits, new Seen(through, 0, seen.restarts(), seen.hasCaughtUp()));
+        return new CreditPage(credits, new Seen(through, 0, seen.restarts(), seen.hasCaughtUp(), null, seen.floor()));
     }
 
     private final class View implements FeedView {
@@ -323,10 +372,18 @@ public final class StoredCredits implements CreditIndex {
         @Override
         public CompletableFuture<Taker> prepare(Stretch page) {
             return sieve.sift(page.entries()).thenApply(sifted -> changes -> {
+                trimmer.beforePage(rows(), page);
                 List<Credit> credits = sifted.addTo(rows(), changes);
                 return () -> {
+                    trimmer.afterPage(rows());
                     boolean hasCaughtUp = seen.hasCaughtUp() || page.reachesTheEnd();
-                    seen = new Seen(page.throughHeight(), page.timeMs(), seen.restarts(), hasCaughtUp);
+                    seen = new Seen(
+                            page.throughHeight(),
+                            page.timeMs(),
+                            seen.restarts(),
+                            hasCaughtUp,
+                            page.stamp(),
+                            rows().floor());
                     requireNonNull(follower).page(new CreditPage(credits, seen));
                     advance(seen);
                 };

@@ -7,7 +7,10 @@ info:
     2f+1 committee members. Answers may gain fields, so a client should ignore those that it does not know.
 
     A token acts for one bank, within its scopes: `read` for every GET but the inbox's, `pay` for payments, `treasury` for funding and
-    closing a day, and `operate` for takeovers, reloads and snapshots. Either `pay` or `treasury` may cancel an id.
+    closing a day, and `operate` for takeovers, reloads, snapshots and signing off. Either `pay` or `treasury` may cancel an id.
+
+    A token may be limited. What exceeds a limit uses no id. It is `refused`, with 403 if it is sent alone, and a message's
+    transaction is `PDNG`. The reason is `account_not_allowed`, `above_max_amount` or `above_daily_sum`.
 servers:
   - url: /
 security:
@@ -353,6 +356,20 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/NetPositions" } } }
         "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/positions:
+    get:
+      operationId: getPositionsSoFar
+      summary: What the bank has paid to and received from each other bank in the open day
+      description: Like the first report, the first call has the gateway keep an index of days.
+      parameters:
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/OwnFloor"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: They hold through `last_height`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/NetPositions" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/messages:
     post:
       operationId: sendMessage
@@ -381,6 +398,80 @@ paths:
         "403": { $ref: "#/components/responses/Invalid" }
         "404": { $ref: "#/components/responses/Invalid" }
         "409": { $ref: "#/components/responses/Invalid" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/payments:
+    get:
+      operationId: findPayments
+      summary: Search the bank's record of payments
+      description: A row must fit all that is given. The newest come first.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+        - { name: id, in: query, schema: { type: string }, description: "Any identifier: a UETR, an id, a `ref`, a MsgId, InstrId, EndToEndId, TxId or RtrId, or `height/index`." }
+        - { name: iban, in: query, schema: { type: string }, description: "The IBAN, or other identifier, of the debtor's or the creditor's account." }
+        - { name: account, in: query, schema: { type: string }, description: "The bank's own account on the ledger, such as B01-1. Only a row that is paid has one." }
+        - { name: amount, in: query, schema: { type: string }, description: Such as 12.50. }
+        - { name: counterparty, in: query, schema: { type: string }, description: "The other bank, such as B02." }
+        - { name: direction, in: query, schema: { type: string }, description: "`sent` or `received`." }
+        - { name: status, in: query, schema: { type: string }, description: "`ACSC`, `RJCT`, `PDNG`, or `queued` for those of the last that wait in the queue." }
+        - { name: code, in: query, schema: { type: string }, description: "The reason of a rejection, such as AM04." }
+        - { name: type, in: query, schema: { type: string }, description: "`pacs.008`, `pacs.009` or `pacs.004`." }
+        - { name: date, in: query, schema: { type: string }, description: "The day of the row's `time` in UTC, such as 2027-01-31." }
+        - { name: from, in: query, schema: { type: string }, description: "The earliest `time`, such as 2027-01-31T09:00:00Z." }
+        - { name: until, in: query, schema: { type: string }, description: The first `time` that is left out. }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 500, default: 50 } }
+        - { name: page, in: query, schema: { type: string }, description: "The last answer's `next_page`, from any of the bank's gateways." }
+        - { name: xml, in: query, schema: { type: boolean }, description: Whether each row is to have its message. }
+      responses:
+        "200":
+          description: One page of rows.
+          content: { application/json: { schema: { $ref: "#/components/schemas/PaymentsFound" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/outcomes:
+    get:
+      operationId: pollOutcomes
+      summary: Wait for the next final outcomes of payments, sent or received
+      description: None is skipped, and one may come more than once. Store the cursor together with what you book.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+        - { name: cursor, in: query, schema: { type: string }, description: "The last page's, from any of the bank's gateways. With none it begins at the oldest outcome that is kept, and with `now` after the newest." }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 2000, default: 256 } }
+      responses:
+        "200":
+          description: The next outcomes, or none at the timeout.
+          content: { application/json: { schema: { $ref: "#/components/schemas/PaymentOutcomes" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "410": { $ref: "#/components/responses/Invalid" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/queue:
+    get:
+      operationId: listQueue
+      summary: The payments that wait, by payee and then by when they are due
+      description: A page may have fewer than `limit`, so go on while it has `next`. To cancel one, cancel its id.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+        - { name: to, in: query, schema: { type: string }, description: Only those to this bank. }
+        - { name: id, in: query, schema: { type: string, format: uuid }, description: Only those with this id. }
+        - { name: after, in: query, schema: { type: string }, description: The `next` of the page before. }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+      responses:
+        "200":
+          description: One page.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Queue" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/queue/release:
+    post:
+      operationId: releaseQueue
+      summary: Let the payments go on that a restart ceremony holds
+      description: First cancel each payment that you have heard end unpaid. The release is itself a cancel, and may be repeated.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Certified" }
+        "202": { $ref: "#/components/responses/Pending" }
+        "409": { $ref: "#/components/responses/Invalid" }
+        "429": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Refused" }
         default: { $ref: "#/components/responses/Error" }
   /v1/inbox:
     get:
@@ -569,6 +660,81 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/sign-offs:
+    get:
+      operationId: getSignOffs
+      summary: Whether the bank is signed off, and how often that has changed
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: As of the newest height.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Presence" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/sign-off:
+    post:
+      operationId: signOff
+      summary: Have all the bank's gateways reject instant offers with AB08
+      description: Offers that may wait go on waiting, and the bank can still pay. After a 503 it may yet take effect, so call again.
+      parameters:
+        - $ref: "#/components/parameters/Changes"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The ledger has it so. The bank's other gateways follow within a second.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Presence" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/sign-on:
+    post:
+      operationId: signOn
+      summary: Take offers again
+      description: After a 503 it may yet take effect, so call again.
+      parameters:
+        - $ref: "#/components/parameters/Changes"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The ledger has it so. The bank's other gateways follow within a second.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Presence" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/limits:
+    get:
+      operationId: getLimits
+      summary: The bank's limited tokens, and what each has used today
+      description: A token with the scope `pay` but not `read` sees only itself.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The limits that this gateway has read from the tokens' files.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Limits" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/overview:
+    get:
+      operationId: getOverview
+      summary: What the bank's page shows of this gateway
+      responses:
+        "200":
+          description: Its `status`, the `accounts` that its settings name, and how the bank's `messages` have ended here.
+          content: { application/json: { schema: { type: object, additionalProperties: true } } }
+        default: { $ref: "#/components/responses/Error" }
+  /:
+    get:
+      operationId: getPage
+      summary: The bank's page, which asks for a token
+      security: []
+      responses:
+        "200": { description: It holds no data., content: { text/html: { schema: { type: string } } } }
+  /page/{file}:
+    get:
+      operationId: getPageFile
+      summary: A script or a style sheet of the page
+      security: []
+      parameters:
+        - { name: file, in: path, required: true, schema: { type: string } }
+      responses:
+        "200": { description: The file., content: { text/javascript: { schema: { type: string } }, text/css: { schema: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
   /health:
     get:
       operationId: getHealth
@@ -634,6 +800,11 @@ components:
       in: query
       description: How long to wait. The default is 10,000 for a write or a hold's lookup, and 2,000 for another read.
       schema: { type: integer, minimum: 0, maximum: 600000 }
+    Changes:
+      name: changes
+      in: query
+      description: From `GET /v1/sign-offs`. If the bank has signed off or on since, the call changes nothing, and gets 409 `signed_since` unless the state is what it asks for.
+      schema: { type: integer, minimum: 0 }
     Label:
       name: label
       in: query
@@ -797,6 +968,32 @@ components:
         expires_ms: { type: integer, format: int64 }
         reference: { type: string }
         day: { type: integer, format: int64 }
+    Queue:
+      type: object
+      required: [depth, oldest_ms, held, whole, payments]
+      properties:
+        depth: { type: integer, format: int64, description: How many wait in all. }
+        oldest_ms: { type: integer, format: int64, description: The longest time for which one has been due. }
+        held: { type: boolean, description: Whether any waits for its release after a restart ceremony. }
+        whole: { type: boolean, description: False while this gateway may still be fetching payments from its twin or its backup store. }
+        payments: { type: array, items: { $ref: "#/components/schemas/QueuedPayment" } }
+        next: { type: string }
+    QueuedPayment:
+      type: object
+      required: [id, type, to, account, amount, reason, queued, due, deadline]
+      properties:
+        id: { type: string, format: uuid }
+        type: { type: string, description: "`pacs.008` or `pacs.009`." }
+        to: { type: string, description: The payee's bank. }
+        account: { $ref: "#/components/schemas/Account" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        reason: { type: string, description: "What it waits for, such as `not_yet_due`, `its_turn`, `funds_short`, `payee_silent` or `held`." }
+        queued: { type: string, description: In ISO 8601. }
+        due: { type: string }
+        deadline: { type: string }
+        message_id: { type: string }
+        end_to_end_id: { type: string }
+        transaction_id: { type: string }
     Inbox:
       type: object
       required: [messages, ack]
@@ -812,6 +1009,54 @@ components:
         reason: { type: string, description: "While it is pending: `in_inbox`, `not_reached` or `too_many_messages`." }
         to: { type: string }
         ref: { type: string }
+    PaymentsFound:
+      type: object
+      required: [payments, as_of, complete]
+      properties:
+        payments: { type: array, items: { $ref: "#/components/schemas/PaymentRow" } }
+        next_page: { type: string, description: Only if there are more. }
+        as_of: { type: integer, format: int64, description: The height through which the record has the feed. }
+        complete: { type: boolean, description: "False while it is still reading the feed, so that rows may be missing." }
+    PaymentOutcomes:
+      type: object
+      required: [outcomes, cursor]
+      properties:
+        void_from_height: { type: integer, format: int64, description: "Only after a restart ceremony. What was told from this height on is void, unless it is told again." }
+        outcomes: { type: array, items: { $ref: "#/components/schemas/PaymentRow" } }
+        cursor: { type: string }
+    PaymentRow:
+      type: object
+      required: [direction, id, ref, status, next, time, has_text]
+      properties:
+        direction: { type: string, description: "`sent` or `received`." }
+        counterparty: { type: string, description: The other bank. }
+        id: { type: string, format: uuid }
+        ref: { type: string, description: "With the direction, it names the row." }
+        amount: { $ref: "#/components/schemas/Amount" }
+        status: { type: string, description: "ACSC, RJCT or PDNG." }
+        code: { type: string, description: The ISO 20022 reason of a rejection. }
+        reason: { type: string }
+        next: { type: string, description: "What the bank is to do: `debit`, `release`, `resend`, `credit`, `credit_account`, `await_message`, `forget`, `wait` or `investigate`." }
+        time: { type: string, description: "When it was paid, or else rejected, or else first seen, in ISO 8601." }
+        height: { type: integer, format: int64 }
+        index: { type: integer }
+        account: { $ref: "#/components/schemas/Account" }
+        counterparty_account: { $ref: "#/components/schemas/Account" }
+        has_text: { type: boolean, description: Whether its message is here. Only then does it have the fields below. }
+        type: { type: string, description: "`pacs.008`, `pacs.009` or `pacs.004`." }
+        message_id: { type: string }
+        other_message_ids: { type: array, items: { type: string }, description: Those of up to three resends. }
+        instruction_id: { type: string }
+        end_to_end_id: { type: string }
+        transaction_id: { type: string }
+        uetr: { type: string, description: A return has these four as it quotes them of its payment. }
+        return_id: { type: string }
+        original_id: { type: string, format: uuid, description: The payment that a return gives back. }
+        settlement_date: { type: string }
+        debtor_account: { type: string }
+        creditor_account: { type: string }
+        salt: { type: string }
+        xml: { type: string, description: The message with this transaction alone. One that was paid unasked has none. }
     InboxMessage:
       type: object
       required: [type, from, ref, xml]
@@ -944,9 +1189,36 @@ components:
         chain_batches: { type: integer, format: int64 }
         build: { type: string, description: The gateway's release., examples: [4.0.0] }
         rules_known: { type: integer, description: The highest version of the ledger's rules that it knows. }
+        signed_off: { type: [boolean, "null"], description: Null until this gateway listens for offers. }
         backup: { $ref: "#/components/schemas/Backup" }
         inbox: { $ref: "#/components/schemas/InboxProgress" }
         unreachable: { type: object, additionalProperties: { type: string }, description: The reason for each node. }
+    Presence:
+      type: object
+      additionalProperties: true
+      required: [signed_off]
+      properties:
+        signed_off: { type: boolean }
+        changes: { type: integer, description: Only from `/v1/sign-offs`. }
+    Limits:
+      type: object
+      additionalProperties: true
+      required: [caller, tokens]
+      properties:
+        caller: { type: string, description: The name of the token that has asked. }
+        tokens: { type: array, items: { $ref: "#/components/schemas/TokenLimits" } }
+    TokenLimits:
+      type: object
+      description: A limit that the token does not have is left out.
+      additionalProperties: true
+      required: [name]
+      properties:
+        name: { type: string }
+        accounts: { type: array, items: { $ref: "#/components/schemas/Account" } }
+        max_amount: { $ref: "#/components/schemas/Amount" }
+        max_per_day: { $ref: "#/components/schemas/Amount" }
+        date: { type: string, description: "With `max_per_day`, the date in UTC of the ledger's time." }
+        used: { $ref: "#/components/schemas/Amount" }
     InboxProgress:
       type: object
       description: Whether this gateway can be shown offers. Until it is `ready`, it leaves them to the bank's other gateways.

@@ -120,7 +120,8 @@ class ConsignmentTest {
         private void carryOut(ConsignmentEffect effect) {
             switch (effect) {
                 case ConsignmentEffect.Later(long delay, ConsignmentEvent event) -> plan(delay, () -> event);
-                case ConsignmentEffect.Offer _, ConsignmentEffect.AskTwins _ -> assertTrue(isLeft || isKnownPaid, seed);
+                case ConsignmentEffect.Offer _, ConsignmentEffect.AskTwins _, ConsignmentEffect.Locate _ ->
+                    assertTrue(isLeft || isKnownPaid, seed);
                 case ConsignmentEffect.Wake _ -> {}
                 case ConsignmentEffect.Write _ -> soon(this::written);
                 case ConsignmentEffect.Shelve _ -> soon(this::shelved);

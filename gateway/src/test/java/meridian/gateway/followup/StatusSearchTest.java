@@ -109,6 +109,7 @@ class StatusSearchTest {
             case Wanted.OperationAt place -> sheet.file(place, transfer);
             case Wanted.IsKept mark -> sheet.file(mark, isKept);
             case Wanted.OnOffer offers -> sheet.file(offers, List.of());
+            case Wanted.InQueue queue -> sheet.file(queue, Optional.empty());
             case Wanted.EntryAt _, Wanted.HasRoom _ -> throw new AssertionError(wanted);
         }
     }

@@ -131,6 +131,14 @@ class DeciderTest {
     }
 
     @Test
+    void whatTheFourthReleasePaidEarlyWithNoDateIsNotPaidAgainOnItsDate() {
+        cutOver = CutOver.NONE;
+        payWithNoName(read(txId("T"), "founder", "2027-01-08T11:00:00Z", ""));
+        provenMs = Instant.parse("2027-01-15T12:00:00Z").toEpochMilli();
+        assertEquals("PDNG possible_duplicate", said(read(txId("T"), "founder", "2027-01-08T11:00:00Z", "2027-01-15")));
+    }
+
+    @Test
     void whatWasPaidBeforeTheSwitchIsNotPaidAgainWithAUetr() {
         cutOver = null;
         payWithNoName(fresh(txId("T"), "2027-01-08T11:00:00Z"));
@@ -211,6 +219,13 @@ class DeciderTest {
         assertNotEquals(List.of(), decider().earlierKeysOf(dated(txId("T"), "2027-01-10")));
         assertEquals(List.of(), decider().earlierKeysOf(dated(txId("T"), "2027-01-11")));
         assertEquals(List.of(), decider().earlierKeysOf(dated(txId("T") + UETR, "2027-01-11")));
+    }
+
+    @Test
+    void aTransactionFromTheQueueKeepsADateThatOnlyItsHeaderShows() {
+        Instruction sent = read(txId("T") + "</PmtId><IntrBkSttlmDt/><PmtId>", "founder", "", "2027-01-08");
+        assertEquals("2027-01-08", sent.identity().hiddenDate());
+        assertEquals(sent, sent.asPartOf(false, Instruction.Twins.NONE));
     }
 
     @Test

@@ -14,7 +14,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EnvelopeTest {
     @Test
     void aVerdictIsToldByTheStartOfItsFirstMessage() {
-        for (String verdict : List.of("<FIToFIPmtStsRpt>", "<e><AppHdr/><d:Document xmlns:d='x'><d:FIToFIPmtStsRpt>"))
+        for (String verdict : List.of(
+                "<FIToFIPmtStsRpt>",
+                "<?xml version='1.0'?><e><!-- <FIToFICstmrCdtTrf> --><?x <FIToFICstmrCdtTrf>?><FIToFIPmtStsRpt>",
+                "<e a='urn:FIToFICstmrCdtTrf'>x:FIToFICstmrCdtTrf<FIToFIPmtStsRpt><FIToFICstmrCdtTrf>",
+                "<e><AppHdr/><d:Document xmlns:d='x'><d:FIToFIPmtStsRpt>"))
             assertTrue(Pacs008.beginsAsVerdict(verdict.getBytes(UTF_8)), verdict);
         for (String other : List.of(
                 "", "<Document/>", "<!-- <FIToFIPmtStsRpt> --><PmtRtr>", "<FIToFICstmrCdtTrf><FIToFIPmtStsRpt>"))

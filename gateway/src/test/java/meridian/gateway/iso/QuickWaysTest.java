@@ -45,9 +45,9 @@ class QuickWaysTest {
         var tokens = new TokenBuffer(List.of(digest));
         var whole = new StringBuilder();
         for (int i = 0; i < 5000; i++) {
-            String text = "a".repeat(random.nextInt(i % 2 == 0 ? 20 : 300)) + (i % 3 == 0 ? anyText() : "");
-            tokens.addAscii('\0').add(text);
-            whole.append('\0').append(text);
+            String text = "a".repeat(random.nextInt(i % 2 == 0 ? 20 : 3000)) + (i % 3 == 0 ? anyText() : "");
+            tokens.begin('=').add(text);
+            whole.append("\0=").append(text);
         }
         tokens.flush();
         assertArrayEquals(Sha256.newDigest().digest(whole.toString().getBytes(UTF_8)), digest.digest());
@@ -62,6 +62,18 @@ class QuickWaysTest {
                             .replaceAll("\\s+", " ")
                             .strip(),
                     Content.normalised(text));
+        }
+    }
+
+    @Test
+    void soIsEveryPairOfLatinCharacters() {
+        for (char first = 0; first < 0x180; first++) {
+            for (char second = 0; second < 0x180; second++) {
+                String text = "" + first + second;
+                String composed = Normalizer.normalize(text, Normalizer.Form.NFKC);
+                assertEquals(composed, Content.composed(text));
+                assertEquals(composed.replaceAll("\\s+", " ").strip(), Content.normalised(text));
+            }
         }
     }
 

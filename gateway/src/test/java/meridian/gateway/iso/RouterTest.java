@@ -271,6 +271,10 @@ class RouterTest {
         member,1,$1,*                | a row for each system
         account,2,$1-1,GBDSC         | needs a member id
         account,2,$1-1,,1.2E+11      | a spreadsheet has rounded it
+        account,2,$1-1,,990001.0     | a spreadsheet has made a number of it
+        account,2,$1-1,,"990,001"    | a spreadsheet has made a number of it
+        account,2,$1-1,,1,"12,00"    | a spreadsheet has made a number of it
+        member,990001.00,$1          | a spreadsheet has made a number of it
         account,1,$1-2,,,,,BBAN      | what tells them apart
         """)
     void aQualifierThatWouldNotCountIsRefused(String row, String cause) throws IOException {

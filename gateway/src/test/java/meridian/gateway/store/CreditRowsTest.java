@@ -66,7 +66,7 @@ class CreditRowsTest {
         rows.remember(List.of(unpaid(0, 3, 9, DECLINED), unpaid(0, 4, 10, DECLINED)));
         name(7, kept);
         name(7, voided);
-        rows.keepGists(Map.of(voided.ref(), Samples.GIST));
+        rows.keepGists(Map.of(GistKey.of(voided), Samples.GIST));
 
         rows.rewind(10);
 
@@ -75,7 +75,7 @@ class CreditRowsTest {
                 List.of(fatesOf(1), fatesOf(2), fatesOf(3), fatesOf(4)));
         assertEquals(
                 List.of(kept.id()), rows.fatesNamed(7).stream().map(Fate::id).toList());
-        assertEquals(Samples.GIST, rows.gistOf(voided.ref()));
+        assertEquals(Samples.GIST, rows.gistOf(GistKey.of(voided)));
     }
 
     @Test
@@ -98,6 +98,73 @@ class CreditRowsTest {
         assertNull(rows.lastNamed(9, 0));
     }
 
+    @Test
+    void aLookUpThatMissedHidesNothingThatCameAfterIt() {
+        assertEquals(List.of(List.of(), List.of()), List.of(fatesOf(7), fatesOf(8)));
+        rows.remember(List.of(unpaid(1, 7, 3, DECLINED)));
+
+        assertArrayEquals(new boolean[] {false, true}, add(credit(1, 7, 4), credit(1, 8, 4)));
+        assertArrayEquals(new boolean[] {false, true}, add(credit(1, 8, 5), credit(2, 8, 5)));
+        assertEquals(List.of(credit(1, 8, 4), credit(2, 8, 5)), fatesOf(8));
+    }
+
+    @Test
+    void aSecondCeremonyVoidsWhatCameAfterTheFirstAndRevivesNothing() {
+        var _ = add(credit(0, 1, 9), credit(0, 2, 12));
+        rows.rewind(10);
+        var _ = add(credit(1, 2, 10), credit(0, 3, 15));
+        rows.remember(List.of(unpaid(0, 4, 11, DECLINED)));
+        rows.rewind(14);
+
+        assertEquals(
+                List.of(
+                        List.of(credit(0, 1, 9)),
+                        List.of(credit(1, 2, 10)),
+                        List.of(),
+                        List.of(unpaid(0, 4, 11, DECLINED))),
+                List.of(fatesOf(1), fatesOf(2), fatesOf(3), fatesOf(4)));
+        assertEquals(CreditFloor.NONE, rows.floor());
+    }
+
+    @Test
+    void aTrimDropsAnIdsCreditsTogetherAndKeepsTheNamesOfEarlierReleases() {
+        Fate old = credit(0, 1, 5);
+        var _ = add(old, credit(0, 2, 5));
+        name(7, old);
+        rows.remember(List.of(unpaid(0, 3, 5, DECLINED), unpaid(0, 4, 10, DECLINED)));
+        rows.keepGists(Map.of(GistKey.of(old), Samples.GIST, GistKey.of(credit(1, 2, 10)), Samples.GIST));
+        rows.divide(rows.volumes().followedBy(new Volumes.Volume(10, 1000)));
+        var _ = add(credit(1, 2, 10));
+        name(8, credit(1, 2, 10));
+        rows.divide(rows.volumes().followedBy(new Volumes.Volume(20, 2000)));
+
+        trimTo(1999);
+
+        assertEquals(new CreditFloor(10, 1000), new CreditRows(store.open()).floor());
+        assertEquals(
+                List.of(
+                        List.of(),
+                        List.of(credit(0, 2, 5), credit(1, 2, 10)),
+                        List.of(),
+                        List.of(unpaid(0, 4, 10, DECLINED))),
+                List.of(fatesOf(1), fatesOf(2), fatesOf(3), fatesOf(4)));
+        assertNull(rows.gistOf(GistKey.of(old)));
+        assertEquals(Samples.GIST, rows.gistOf(GistKey.of(credit(1, 2, 10))));
+        assertEquals(List.of(), rows.fatesNamed(7));
+
+        trimTo(2000);
+
+        assertEquals(List.of(), fatesOf(2));
+        assertNull(rows.lastNamed(8, 1));
+        assertEquals(old.id(), rows.lastNamed(7, 0));
+    }
+
+    private void trimTo(long timeMs) {
+        rows.divide(rows.volumes().trimmedTo(timeMs, true));
+        rows.reclaim();
+        assertNull(rows.sweepUnpaid(new byte[0]));
+    }
+
     private boolean[] add(Fate... credits) {
         var changes = new TableChanges();
         boolean[] isFirst = rows.add(List.of(credits), changes);
@@ -107,7 +174,7 @@ class CreditRowsTest {
 
     private void name(long name, Fate paid) {
         var changes = new TableChanges();
-        CreditRows.addName(name, paid, changes);
+        rows.addName(name, paid, changes);
         rows.tables().write(changes);
     }
 

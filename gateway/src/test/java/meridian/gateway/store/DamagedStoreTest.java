@@ -4,6 +4,8 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static meridian.gateway.store.StoreHarms.filesUnder;
 import static meridian.gateway.store.StoreWorkload.attempt;
 import static meridian.gateway.store.StoreWorkload.prepare;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,10 +15,16 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import meridian.client.UnavailableException;
+import meridian.client.table.Table;
+import meridian.client.table.TableFolder;
+import meridian.client.table.Tables;
+import meridian.client.view.FeedReader.Position;
 import meridian.gateway.store.Spool.Mark;
 import meridian.gateway.store.Spool.Side;
 import meridian.protocol.crypto.Hash;
@@ -24,6 +32,7 @@ import meridian.protocol.port.ObjectStoreException;
 import meridian.transport.Harms;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderStore;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -32,13 +41,18 @@ import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/// Damages a real store and its backups at random, while it pays, merges, backs up and restores, and holds it to a
+/// Damages a real store and its backups at random, while it pays, merges, trims, backs up and restores, and holds it to
+/// a
 /// [StoreModel]. A seed fixes the dice, but not the timing of RocksDB's threads, so a failure tells its whole story.
 @Isolated
 @EnabledOnOs(OS.LINUX)
 @Timeout(900)
 class DamagedStoreTest {
+    private static final int FLIPS_OF_A_TABLE = 40;
     private static final int ROUNDS = 8;
+    private static final int ROUNDS_OF_TRIMS = 3;
+    private static final int BLOCKS_OF_A_TRIM = 7;
+
     /// Each try may find one more damaged file.
     private static final int MOST_TRIES = 4;
 
@@ -58,6 +72,7 @@ class DamagedStoreTest {
     /// The data folder as each stop left it.
     private final List<Path> images = new ArrayList<>();
 
+    private int blocksPaid;
     private FailingObjects link;
     private StoreOfAProcess process;
 
@@ -93,10 +108,49 @@ class DamagedStoreTest {
                 if (random.nextInt(4) > 0 || round == ROUNDS - 1) comeBack();
             }
             flipACredit();
+            for (int round = 0; round < ROUNDS_OF_TRIMS; round++) harmATrim();
         } catch (IOException | RuntimeException | AssertionError e) {
             throw new AssertionError("seed " + seed + ": " + e + " after " + story, e);
         } finally {
             process.stop();
+        }
+    }
+
+    /// Chance seldom hits a block that only a look-up reads, so this flips a bit every few bytes of every table.
+    @Test
+    void noFlippedBitMakesARowAbsent() throws IOException {
+        CreditRows written = process.credits();
+        for (long height = 1; height <= StoreModel.HORIZON; height++) StoreWorkload.write(written, height);
+        written.tables().save();
+        process.stop();
+        var failedALookUp = new TreeSet<String>();
+        for (Path table : filesUnder(store, TABLE)) {
+            byte[] sound = Files.readAllBytes(table);
+            for (int at = 0; at < sound.length; at += Math.ceilDiv(sound.length, FLIPS_OF_A_TABLE)) {
+                Path copy = Harms.copy(
+                        store, Files.createTempDirectory(dir, "flipped").resolve(StoreOfAProcess.FOLDER));
+                byte[] flipped = sound.clone();
+                flipped[at] ^= (byte) (1 << at % Byte.SIZE);
+                Files.write(copy.resolve(table.getFileName()), flipped);
+                if (failsALookUp(copy)) failedALookUp.add(StoreModel.keysIn(List.of(table)));
+                DurableFiles.deleteTree(copy);
+            }
+        }
+        assertTrue(failedALookUp.containsAll(Set.of("credits", "names", "unpaid")), "only " + failedALookUp);
+    }
+
+    /// Otherwise it has every row, or the opening has seen the damage and left no position.
+    private static boolean failsALookUp(Path folder) {
+        StoreHarms.emptyTheCache();
+        try (var copy = new TableFolder(folder)) {
+            Tables tables = copy.open();
+            long next = Position.of(CreditRows.VIEW, tables).height();
+            if (next == 0 && !tables.all().contains(Table.CREDITS)) return false;
+            assertEquals(StoreModel.HORIZON + 1, next);
+            for (long height = 1; height < next; height++) StoreModel.checkHeight(new CreditRows(tables), height);
+            return false;
+        } catch (UnavailableException _) {
+            return true;
         }
     }
 
@@ -117,6 +171,7 @@ class DamagedStoreTest {
         for (int i = 0; i < blocks; i++) {
             if (!attempt(() -> work.pay(process, true))) attempt(() -> prepare(process));
             if (random.nextInt(3) == 0) attempt(() -> work.backUp(process));
+            if (++blocksPaid % BLOCKS_OF_A_TRIM == 0) attempt(() -> work.trim(process));
         }
     }
 
@@ -180,6 +235,7 @@ class DamagedStoreTest {
     }
 
     private void start() throws IOException {
+        StoreHarms.emptyTheCache();
         link = new FailingObjects(FolderStore.in(objects));
         process = new StoreOfAProcess(data, 1, link, Hash.ZERO, 1);
     }
@@ -233,6 +289,25 @@ class DamagedStoreTest {
                 .toList();
         story.add("it is stopped, and of the credits " + harms.flip(harms.anyOf(credits)));
         start();
+        comeBack();
+    }
+
+    /// There is a whole volume to drop.
+    private void harmATrim() throws IOException {
+        for (int i = 0; i < StoreModel.HORIZON; i++) {
+            if (!attempt(() -> work.pay(process, true))) attempt(() -> prepare(process));
+        }
+        if (random.nextInt(3) == 0) {
+            int roomBytes = random.nextInt(1 << random.nextInt(17));
+            story.add("during a trim the disk has room for " + roomBytes);
+            try (var _ = new FullDisk(dir, roomBytes)) {
+                attempt(() -> work.trim(process));
+            }
+        } else {
+            killDuring("a trim", () -> work.trim(process));
+            for (int harmed = random.nextInt(3); harmed > 0; harmed--) harmSomething();
+            start();
+        }
         comeBack();
     }
 
@@ -304,7 +379,7 @@ class DamagedStoreTest {
         for (int tries = 1; ; tries++) {
             try {
                 prepare(process);
-                model.checkCredits(process.credits(), 1);
+                model.checkCredits(process.credits());
                 CreditRows credits = work.catchUp(process);
                 process.tables.takeInStrays();
                 if (!process.kept.restore().join())

@@ -71,7 +71,7 @@ class MigrationTest {
         assertEquals(new Position(70, 2), Position.of(CreditRows.VIEW, rows.tables()));
         assertEquals(List.of(List.of(PAID), List.of(OUSTED)), rows.fatesOf(List.of(PAID.id(), OUSTED.id())));
         assertEquals(PAID.id(), rows.lastNamed(99, PAID.payer()));
-        assertEquals(Samples.GIST, rows.gistOf(PAID.ref()));
+        assertEquals(Samples.GIST, rows.gistOf(GistKey.of(PAID)));
         assertEquals(List.of(OUSTED.height()), rows.doubtedHeights());
         assertEquals(MARK, mark());
         assertFalse(former.mayExist());
@@ -100,7 +100,7 @@ class MigrationTest {
         CreditRows rows = migrated();
 
         assertEquals(Position.NONE, Position.of(CreditRows.VIEW, rows.tables()));
-        assertEquals(Samples.GIST, rows.gistOf(PAID.ref()));
+        assertEquals(Samples.GIST, rows.gistOf(GistKey.of(PAID)));
     }
 
     @Test

@@ -80,7 +80,7 @@ class StoreBackupsTest {
             var changes = new TableChanges();
             var _ = credits().add(List.of(paid), changes);
             store.open().write(new Position(height + 1, 0).addTo(changes, CreditRows.VIEW));
-            credits().keepGists(Map.of(paid.ref(), Samples.GIST));
+            credits().keepGists(Map.of(GistKey.of(paid), Samples.GIST));
             tables.backUp();
             return this;
         }
@@ -126,7 +126,7 @@ class StoreBackupsTest {
         assertEquals(
                 List.of(List.of(credit(1, 5, 5))),
                 spare.credits().fatesOf(List.of(credit(1, 5, 5).id())));
-        assertEquals(Samples.GIST, spare.credits().gistOf(credit(1, 5, 5).ref()));
+        assertEquals(Samples.GIST, spare.credits().gistOf(GistKey.of(credit(1, 5, 5))));
         assertEquals(List.of(letter(2)), spare.rows().items());
         assertNull(spare.mark());
 
@@ -143,7 +143,7 @@ class StoreBackupsTest {
         Life wiped = wiped(WRITER).restored();
 
         assertTrue(wiped.restoresTables());
-        assertEquals(Samples.GIST, wiped.credits().gistOf(credit(1, 5, 5).ref()));
+        assertEquals(Samples.GIST, wiped.credits().gistOf(GistKey.of(credit(1, 5, 5))));
         assertEquals(List.of(letter(1)), wiped.rows().items());
         assertEquals(MARK, wiped.mark());
     }
@@ -153,13 +153,13 @@ class StoreBackupsTest {
         Life writer = new Life(WRITER).keeping(letter(1)).reading(5);
         writer.rows().end(letter(1), 1);
         writer.rows().put(letter(2), Samples.LETTER);
-        writer.credits().keepGists(Map.of(credit(1, 6, 6).ref(), Samples.GIST));
+        writer.credits().keepGists(Map.of(GistKey.of(credit(1, 6, 6)), Samples.GIST));
 
         assertTrue(writer.restoresTables());
 
         assertEquals(List.of(letter(2)), writer.rows().items());
         assertEquals(MARK, writer.mark());
-        assertEquals(Samples.GIST, writer.credits().gistOf(credit(1, 6, 6).ref()));
+        assertEquals(Samples.GIST, writer.credits().gistOf(GistKey.of(credit(1, 6, 6))));
     }
 
     @Test
@@ -218,13 +218,13 @@ class StoreBackupsTest {
 
         Life behind = new Life(WRITER).reading(9);
         behind.tables.takeInStrays();
-        assertEquals(Samples.GIST, behind.credits().gistOf(credit(1, 5, 5).ref()));
+        assertEquals(Samples.GIST, behind.credits().gistOf(GistKey.of(credit(1, 5, 5))));
         assertEquals(isOlderCopy ? List.of(letter(1)) : List.of(), behind.rows().items());
         behind.reading(10);
 
         Life wiped = wiped(WRITER);
         assertTrue(wiped.restoresTables());
-        assertEquals(Samples.GIST, wiped.credits().gistOf(credit(1, 5, 5).ref()));
+        assertEquals(Samples.GIST, wiped.credits().gistOf(GistKey.of(credit(1, 5, 5))));
     }
 
     @Test

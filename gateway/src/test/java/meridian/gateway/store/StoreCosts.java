@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -25,15 +26,17 @@ import meridian.protocol.operation.Reference;
 import meridian.protocol.operation.SealNames;
 
 /// Prints what a bank's store costs for each payment that it receives by message: a look-up of the new id, the credit,
-/// its name and its parties, in pages of 150. Its arguments are a new folder and a number of payments.
+/// its name and its parties, in pages of 150. Its arguments are a new folder and a number of payments. With a third, a
+/// horizon has that many payments.
 final class StoreCosts {
-    private static final int PAGE = 150;
-    private static final int REPORTS = 5;
+    static final int PAGE = 150;
+    private static final int REPORTS = 10;
 
     private final CreditRows rows;
     private long lookUpNanos;
     private long creditNanos;
     private long gistNanos;
+    private long trimNanos;
 
     private StoreCosts(CreditRows rows) {
         this.rows = rows;
@@ -43,50 +46,74 @@ final class StoreCosts {
         Path folder = Path.of(arguments[0]);
         int pagesOfAReport = Integer.parseInt(arguments[1]) / PAGE / REPORTS;
         double count = (double) pagesOfAReport * PAGE;
-        System.out.println("payments,look_up_us,credit_us,parties_us,other_threads_us,bytes");
+        System.out.println("payments,look_up_us,credit_us,parties_us,other_threads_us,longest_trim_ms,bytes,mb");
         try (var store = new TableFolder(folder)) {
             for (int report = 0; report < REPORTS; report++) {
                 var costs = new StoreCosts(new CreditRows(store.open()));
                 long otherNanos = processNanos() - threadNanos();
                 SplittableRandom ids = new SplittableRandom(report + 2);
-                for (int page = 0; page < pagesOfAReport; page++)
-                    costs.receive(ids, (long) report * pagesOfAReport + page + 1);
+                for (int page = 0; page < pagesOfAReport; page++) {
+                    long height = (long) report * pagesOfAReport + page + 1;
+                    costs.receive(ids, height);
+                    if (arguments.length > 2) costs.trim(height, Long.parseLong(arguments[2]) / PAGE);
+                }
                 store.open().save();
                 otherNanos = processNanos() - threadNanos() - otherNanos;
                 System.out.printf(
-                        "%.0f,%.1f,%.1f,%.1f,%.1f,%.0f%n",
+                        "%.0f,%.1f,%.1f,%.1f,%.1f,%d,%.0f,%d%n",
                         count * (report + 1),
                         costs.lookUpNanos / count / 1000,
                         costs.creditNanos / count / 1000,
                         costs.gistNanos / count / 1000,
                         otherNanos / count / 1000,
-                        tableBytesIn(folder) / count / (report + 1));
+                        costs.trimNanos / 1_000_000,
+                        tableBytesIn(folder) / count / (report + 1),
+                        tableBytesIn(folder) >> 20);
             }
         }
     }
 
-    private void receive(SplittableRandom dice, long height) {
-        var credits = new ArrayList<Fate>();
-        var gists = new HashMap<Ticket.Ref, Gist>();
-        String messageId = hex(dice);
-        for (int index = 0; index < PAGE; index++) {
-            Fate credit = creditAt(dice, height, index);
-            credits.add(credit);
-            gists.put(credit.ref(), gistOf(dice, credit, messageId));
+    /// Made-up payments of one block.
+    record Page(List<Fate> credits, Map<GistKey, Gist> gists) {
+        static Page at(SplittableRandom dice, long height) {
+            var page = new Page(new ArrayList<>(), new HashMap<>());
+            String messageId = hex(dice);
+            for (int index = 0; index < PAGE; index++) {
+                Fate credit = creditAt(dice, height, index);
+                page.credits.add(credit);
+                page.gists.put(GistKey.of(credit), gistOf(dice, credit, messageId));
+            }
+            return page;
         }
+    }
+
+    private void receive(SplittableRandom dice, long height) {
+        var page = Page.at(dice, height);
+        List<Fate> credits = page.credits;
         long startNanos = threadNanos();
         if (rows.fatesOf(credits.stream().map(Fate::id).toList()).stream().anyMatch(known -> !known.isEmpty()))
             throw new AssertionError("a new id is known");
         long lookedNanos = threadNanos();
         var changes = new TableChanges();
-        credits.forEach(credit -> CreditRows.addName(dice.nextLong(), credit, changes));
+        credits.forEach(credit -> rows.addName(dice.nextLong(), credit, changes));
         var _ = rows.add(credits, changes);
         rows.tables().write(changes);
         long creditedNanos = threadNanos();
-        rows.keepGists(gists);
+        rows.keepGists(page.gists);
         gistNanos += threadNanos() - creditedNanos;
         creditNanos += creditedNanos - lookedNanos;
         lookUpNanos += lookedNanos - startNanos;
+    }
+
+    /// Heights stand for times.
+    private void trim(long height, long horizon) {
+        if (height % (horizon / 2) != 0) return;
+        long startNanos = System.nanoTime();
+        rows.divide(rows.volumes()
+                .followedBy(new Volumes.Volume(height + 1, height))
+                .trimmedTo(height - horizon, false));
+        if (rows.volumes().first() > 0) rows.reclaim();
+        trimNanos = Math.max(trimNanos, System.nanoTime() - startNanos);
     }
 
     private static Fate creditAt(SplittableRandom dice, long height, int index) {

@@ -315,7 +315,7 @@ class StoreFaultsTest {
         }
     }
 
-    private static Ticket.Ref offer(int number) {
-        return Ticket.Ref.of(1, new UUID(0, number), Reference.NONE, 5, true);
+    private static GistKey offer(int number) {
+        return new GistKey(number, Ticket.Ref.of(1, new UUID(0, number), Reference.NONE, 5, true));
     }
 }

@@ -2,12 +2,17 @@ package meridian.gateway.store;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import meridian.client.store.RocksResources;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.LRUCache;
 
 /// Harms single files at random.
 record StoreHarms(Random random) {
@@ -65,6 +70,23 @@ record StoreHarms(Random random) {
 
     <T> T anyOf(List<T> all) {
         return all.get(random.nextInt(all.size()));
+    }
+
+    /// Gives the stores that are opened from now on an empty cache, as a new process has. RocksDB knows a block by the
+    /// file's own id, so it would otherwise never read a harmed one again. No store may be opening meanwhile.
+    static void emptyTheCache() {
+        RocksResources.requireLibrary();
+        try (var cache = new LRUCache(96 << 20)) {
+            for (Field field :
+                    Class.forName("meridian.client.table.TableOptions").getDeclaredFields()) {
+                if (field.getType() != ColumnFamilyOptions.class) continue;
+                field.setAccessible(true);
+                var family = (ColumnFamilyOptions) field.get(null);
+                family.setTableFormatConfig(((BlockBasedTableConfig) family.tableFormatConfig()).setBlockCache(cache));
+            }
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("the store's options have moved", e);
+        }
     }
 
     static boolean hasBytes(Path file, byte[] bytes) {

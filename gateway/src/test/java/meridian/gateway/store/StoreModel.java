@@ -16,9 +16,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import meridian.client.table.TableChanges;
 import meridian.client.view.FeedReader.Position;
 import meridian.gateway.iso.Gist;
-import meridian.gateway.letter.Ticket;
 import meridian.gateway.store.Spool.Item;
 import meridian.protocol.wire.Writer;
 import org.rocksdb.Options;
@@ -29,6 +29,9 @@ import org.rocksdb.SstFileReaderIterator;
 
 /// What a store must have: the credits of a made-up feed, and each row that no feed has while it has a sound copy.
 final class StoreModel {
+    /// In heights, which are also its times.
+    static final int HORIZON = 10;
+
     private static final int CREDITS_OF_A_HEIGHT = 30;
 
     /// Where a row is sure to be. One that is sure of neither place may be there or not.
@@ -70,7 +73,7 @@ final class StoreModel {
     }
 
     final Map<Item, Copies> letters = new HashMap<>();
-    final Map<Ticket.Ref, Copies> parties = new HashMap<>();
+    final Map<GistKey, Copies> parties = new HashMap<>();
     /// By the mark's height. A mark serves for all earlier ones.
     final Map<Long, Copies> marks = new HashMap<>();
 
@@ -81,6 +84,10 @@ final class StoreModel {
         return IntStream.range(0, CREDITS_OF_A_HEIGHT)
                 .mapToObj(i -> Samples.credit(1, (height * CREDITS_OF_A_HEIGHT + i) * 0x9E3779B97F4A7C15L, height))
                 .toList();
+    }
+
+    static Fate rejectionAt(long height) {
+        return Samples.unpaid(1, height, height, Fates.ID_REUSED);
     }
 
     static long nameOf(Fate credit) {
@@ -99,7 +106,7 @@ final class StoreModel {
                 letter, _ -> new Copies(new Writer().put(letter.ref()).toBytes()));
     }
 
-    Copies add(Ticket.Ref offer) {
+    Copies add(GistKey offer) {
         return parties.computeIfAbsent(offer, _ -> new Copies(CreditCoding.keyOf(offer)));
     }
 
@@ -128,15 +135,31 @@ final class StoreModel {
             marks.values().forEach(mark -> mark.isOnDisk = false);
     }
 
-    /// It holds at every moment. A look-up may fail, but must not miss a credit below the store's position.
-    void checkCredits(CreditRows rows, long fromHeight) {
+    /// It holds at every moment. A look-up may fail, but must miss nothing between the store's floor and its position.
+    void checkCredits(CreditRows rows) {
         long next = Position.of(CreditRows.VIEW, rows.tables()).height();
-        for (long height = fromHeight; height < next; height++) {
-            List<Fate> credits = creditsAt(height);
-            List<List<Fate>> found = rows.fatesOf(credits.stream().map(Fate::id).toList());
-            assertEquals(credits.stream().map(List::of).toList(), found, "the credits of height " + height);
-            for (Fate credit : credits) assertEquals(credit.id(), rows.lastNamed(nameOf(credit), 1), "a name");
+        if (next == 0) return;
+        long floor = rows.floor().height();
+        assertTrue(floor <= Math.max(0, next - HORIZON), "the floor " + floor + " is too near " + next);
+        for (long height = Math.max(1, floor); height < next; height++) checkHeight(rows, height);
+    }
+
+    static void checkHeight(CreditRows rows, long height) {
+        List<Fate> credits = creditsAt(height);
+        List<List<Fate>> found = rows.fatesOf(credits.stream().map(Fate::id).toList());
+        assertEquals(credits.stream().map(List::of).toList(), found, "the credits of height " + height);
+        assertArrayEquals(new boolean[credits.size()], rows.add(credits, new TableChanges()), "a credit is new again");
+        for (Fate credit : credits) {
+            assertEquals(credit.id(), rows.lastNamed(nameOf(credit), 1), "a name");
+            assertEquals(1, rows.fatesNamed(nameOf(credit)).size(), "the payments of a name");
         }
+        Fate rejection = rejectionAt(height);
+        assertEquals(List.of(List.of(rejection)), rows.fatesOf(List.of(rejection.id())), "a rejection");
+    }
+
+    /// A trim below this height is about to begin.
+    void release(long floor) {
+        parties.keySet().removeIf(paid -> paid.height() < floor);
     }
 
     /// It holds once the faults have passed. What the store then has is on its disk again.

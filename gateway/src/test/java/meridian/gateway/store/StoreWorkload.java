@@ -66,14 +66,32 @@ final class StoreWorkload {
         CreditRows rows = process.credits();
         long next = Position.of(CreditRows.VIEW, rows.tables()).height();
         if (next == 0) rows.clear();
-        for (long at = Math.max(1, next); at <= height; at++) {
-            var changes = new TableChanges();
-            List<Fate> credits = StoreModel.creditsAt(at);
-            var _ = rows.add(credits, changes);
-            credits.forEach(credit -> CreditRows.addName(StoreModel.nameOf(credit), credit, changes));
-            rows.tables().write(new Position(at + 1, 0).addTo(changes, CreditRows.VIEW));
-        }
+        for (long at = Math.max(1, next); at <= height; at++) write(rows, at);
         return rows;
+    }
+
+    /// One height, as the [Trimmer] and the feed's reader write it.
+    static void write(CreditRows rows, long at) {
+        Volumes volumes = rows.volumes();
+        if (at - volumes.sinceMs() >= StoreModel.HORIZON / 2)
+            rows.divide(volumes.followedBy(new Volumes.Volume(at, at)).agingFrom(at));
+        var changes = new TableChanges();
+        List<Fate> credits = StoreModel.creditsAt(at);
+        var _ = rows.add(credits, changes);
+        credits.forEach(credit -> rows.addName(StoreModel.nameOf(credit), credit, changes));
+        rows.remember(List.of(StoreModel.rejectionAt(at)));
+        rows.tables().write(new Position(at + 1, 0).addTo(changes, CreditRows.VIEW));
+    }
+
+    /// Drops the volumes behind the horizon, or finishes an earlier trim.
+    void trim(StoreOfAProcess process) {
+        CreditRows rows = catchUp(process);
+        Volumes left = rows.volumes().trimmedTo(height - StoreModel.HORIZON, false);
+        if (left.first() == 0) return;
+        model.release(left.floor().height());
+        rows.divide(left);
+        rows.reclaim();
+        for (byte[] from = new byte[0]; from != null; ) from = rows.sweepUnpaid(from);
     }
 
     /// One more block with its offers' parties, some messages that come and go, and a new mark.
@@ -83,8 +101,8 @@ final class StoreWorkload {
         var kept = new KeptRows(credits.tables(), 1);
         var written = new ArrayList<Copies>();
         for (Fate paid : StoreModel.creditsAt(height).subList(0, 10)) {
-            written.add(model.add(paid.ref()));
-            credits.keepGists(Map.of(paid.ref(), Samples.GIST));
+            written.add(model.add(GistKey.of(paid)));
+            credits.keepGists(Map.of(GistKey.of(paid), Samples.GIST));
         }
         for (int i = 0; i < 3; i++) {
             var ref = new Ticket.Ref(random.nextLong(), random.nextLong());
@@ -103,7 +121,7 @@ final class StoreWorkload {
         kept.putMark(new Mark(height, 0, 0), kept.mark(), nowMs);
         if (syncs && kept.tables().sync().join()) written.forEach(Copies::saved);
         if (syncs && random.nextInt(3) > 0) kept.tables().save();
-        model.checkCredits(credits, Math.max(1, height - random.nextInt(4)));
+        model.checkCredits(credits);
     }
 
     void backUp(StoreOfAProcess process) {

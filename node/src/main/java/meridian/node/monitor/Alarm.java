@@ -118,7 +118,8 @@ public record Alarm(Code code, String detail) {
             String risk = switch (version) {
                 case 1 -> "a few banks can exhaust the nodes";
                 case 2 -> "a pacs.008 can be paid twice";
-                default -> "a suspended bank can pay through its holds";
+                case 3 -> "a suspended bank can pay through its holds";
+                default -> "a transfer that a restart ceremony has voided can still pay";
             };
             String next = rules.version() > version
                     ? "version " + rules.version() + " begins at height " + rules.fromHeight()

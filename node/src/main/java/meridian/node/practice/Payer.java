@@ -3,6 +3,7 @@ package meridian.node.practice;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import meridian.protocol.agent.CurrentBranch;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Peer;
@@ -34,7 +35,7 @@ final class Payer {
 
     void open(List<Peer.Node> nodes) {
         network.broadcast(nodes, new ClientMessage.Subscribe(1));
-        send(Batch.opening(domain, signer, bank, head.opening(), Hash.ZERO), nodes);
+        send(Batch.opening(domain, signer, bank, head.opening(), Hash.ZERO, CurrentBranch.FOUNDING.id()), nodes);
     }
 
     void pay(int transfers, List<Peer.Node> members) {

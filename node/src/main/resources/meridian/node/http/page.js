@@ -1,4 +1,5 @@
-// Shows a node's /v1/overview. Text from the node only ever becomes text nodes, never markup.
+// Shows a node's /v1/overview.
+import { announce, byId, element, number, showTable } from "./dom.js";
 import { plot } from "./plot.js";
 
 const REFRESH_MS = 1000;
@@ -6,26 +7,13 @@ const TIMEOUT_MS = 3000;
 const LATE_MS = 2000;
 const SLOW = { disk: "slow disk", network: "slow network", late: "signs late" };
 
-const byId = (id) => document.getElementById(id);
-const number = (value) => Math.round(value).toLocaleString("en");
 const duration = (ms) => (ms < 1000 ? `${number(ms)} ms` : `${number(ms / 1000)} s`);
 
 let token = "";
 
-function element(tag, className, ...children) {
-  const made = Object.assign(document.createElement(tag), { className });
-  made.append(...children);
-  return made;
-}
-
 function fetchFromNode(path) {
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
   return fetch(path, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
-}
-
-function announce(tone, text) {
-  byId("banner").className = `banner ${tone}`;
-  if (byId("banner").textContent !== text) byId("banner").textContent = text;
 }
 
 function showStatus(status) {
@@ -67,17 +55,6 @@ function showNodes(id, nodes) {
     return element("li", tone, element("b", "", node.name), element("small", "", node.bank), element("span", "", text));
   });
   byId(id).replaceChildren(...(cards.length ? cards : [element("li", "empty", "None")]));
-}
-
-/** Redraws only on a change, so that a refresh never takes a button from under the pointer. */
-function showTable(id, items, cellsOf) {
-  const body = byId(id);
-  const content = JSON.stringify(items);
-  if (body.dataset.content === content) return;
-  body.dataset.content = content;
-  const rows = items.map((item) => element("tr", "", ...cellsOf(item).map((cell) => element("td", "", cell))));
-  const none = Object.assign(element("td", "empty", "None"), { colSpan: 4 });
-  body.replaceChildren(...(rows.length ? rows : [element("tr", "", none)]));
 }
 
 function swapCells(swap) {

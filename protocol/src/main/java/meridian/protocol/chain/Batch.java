@@ -32,11 +32,6 @@ public final class Batch implements Writable, BankOperations {
         this.hash = header.hashWith(signature);
     }
 
-    /// An opening for a ledger before version 5 of the rules.
-    public static Batch opening(SigningDomain domain, Signer signer, int bank, Hash previousOpening, Hash nonce) {
-        return opening(domain, signer, bank, previousOpening, nonce, BatchHeader.NO_BRANCH);
-    }
-
     /// An opening of this release: see [BatchHeader#opensBeside].
     public static Batch opening(
             SigningDomain domain, Signer signer, int bank, Hash previousOpening, Hash nonce, long branch) {

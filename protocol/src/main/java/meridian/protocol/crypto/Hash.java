@@ -1,6 +1,9 @@
 package meridian.protocol.crypto;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.HexFormat;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
@@ -10,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /// A SHA-256 digest.
 public record Hash(long a, long b, long c, long d) implements Writable, Comparable<Hash> {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
     public static final int BYTES = 32;
     public static final Hash ZERO = new Hash(0, 0, 0, 0);
 
@@ -18,8 +23,11 @@ public record Hash(long a, long b, long c, long d) implements Writable, Comparab
     }
 
     public static Hash at(byte[] bytes, int offset) {
-        var in = ByteBuffer.wrap(bytes, offset, BYTES);
-        return new Hash(in.getLong(), in.getLong(), in.getLong(), in.getLong());
+        return new Hash(
+                (long) LONGS.get(bytes, offset),
+                (long) LONGS.get(bytes, offset + Long.BYTES),
+                (long) LONGS.get(bytes, offset + 2 * Long.BYTES),
+                (long) LONGS.get(bytes, offset + 3 * Long.BYTES));
     }
 
     public static Hash fromHex(String hex) {
@@ -57,6 +65,11 @@ public record Hash(long a, long b, long c, long d) implements Writable, Comparab
         if (a != that.a) return Long.compareUnsigned(a, that.a);
         if (b != that.b) return Long.compareUnsigned(b, that.b);
         return c != that.c ? Long.compareUnsigned(c, that.c) : Long.compareUnsigned(d, that.d);
+    }
+
+    @Override
+    public byte[] encoded() {
+        return new Writer(BYTES).put(this).finish();
     }
 
     @Override

@@ -32,9 +32,13 @@ public final class Sha256 {
         Hash hash(String purpose, Writable value) {
             Writer out = spare == null ? new Writer() : spare.clear();
             spare = null;
-            digest.update(out.text(purpose).put(value).view());
+            out.text(purpose).put(value).addTo(digest);
             if (out.size() <= MOST_KEPT_BYTES) spare = out;
-            finishInto(digest, result, 0);
+            return finish(digest);
+        }
+
+        Hash finish(MessageDigest any) {
+            finishInto(any, result, 0);
             return Hash.at(result, 0);
         }
     }
@@ -59,6 +63,10 @@ public final class Sha256 {
     /// Chooses what [#bulk] gives from now on, in the whole process. That changes no hash, only its cost.
     public static void hashInBulkWith(ThreadLocal<BulkHasher> hashers) {
         bulk = hashers;
+    }
+
+    public static Hash finish(MessageDigest digest) {
+        return SCRATCH.get().finish(digest);
     }
 
     /// Finishes a digest without allocating.

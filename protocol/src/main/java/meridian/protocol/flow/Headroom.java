@@ -19,6 +19,9 @@ public final class Headroom {
     private static final long PEAK_MEMORY_NANOS = 10 * SECOND;
     private static final double GROWTH = 1.25;
 
+    /// What is left of a pile's wait after a second, if that pile is going by itself.
+    private static final double SHRINKING = 0.8;
+
     /// The most that one finish adds to a time of late work, so that a stall is no part of it.
     private static final long LONGEST_GAP_NANOS = SECOND / 10;
 
@@ -28,7 +31,13 @@ public final class Headroom {
     /// Work that was late on its way to others comes back through the same queue about so many times.
     private static final int LATER_STEPS = 6;
 
+    /// The mean wait is of at least so many, and of all that end in this span, since each thread ends many in a row.
     private static final int WAITS_IN_THE_MEAN = 16;
+
+    private static final long SPAN_OF_THE_MEAN_NANOS = SECOND / 10;
+
+    /// A large file takes its time even when it stands behind nothing, and that shows no pile.
+    private static final long OWN_NANOS_OF_A_COST = 10_000;
 
     /// What a part may hold whatever the others do. So few cost less than the batch that they share.
     private static final long ASSURED = 192;
@@ -155,6 +164,10 @@ public final class Headroom {
     private long away;
 
     private long unseenNanos;
+    /// When the latest work came, before it waited unseen, and the cost a second that came until then.
+    private long arrivedNanos;
+
+    private double arrivalRate;
     private int parts;
     private int largeParts;
 
@@ -184,7 +197,7 @@ public final class Headroom {
         this.clock = clock;
         this.whole = whole;
         lock = whole == null ? new Object() : whole.lock;
-        finishedNanos = lateUntilNanos = shutUntilNanos = clock.getAsLong();
+        finishedNanos = lateUntilNanos = shutUntilNanos = arrivedNanos = clock.getAsLong();
         refusedNanos = finishedNanos - CALM_AFTER_NANOS;
     }
 
@@ -203,8 +216,8 @@ public final class Headroom {
     public boolean admits(long cost, long unseenWaitNanos) {
         synchronized (lock) {
             long now = clock.getAsLong();
-            unseenNanos = unseenWaitNanos;
-            if (whole != null) whole.unseenNanos = unseenWaitNanos;
+            see(cost, unseenWaitNanos, now);
+            if (whole != null) whole.see(cost, unseenWaitNanos, now);
             return hasRoom(now) && (whole == null || fitsTheWhole(whole, 0, cost));
         }
     }
@@ -246,6 +259,15 @@ public final class Headroom {
         }
     }
 
+    private void see(long cost, long unseenWaitNanos, long now) {
+        unseenNanos = unseenWaitNanos;
+        long sinceLast = Math.max(0, now - unseenWaitNanos - arrivedNanos);
+        arrivedNanos += sinceLast;
+        arrivalRate *= 1 - Math.min(1, (double) sinceLast / bounds.horizonNanos());
+        // One large array says nothing of what waits behind it.
+        arrivalRate += (double) Math.min(cost, Bounds.OFFER_COST) * SECOND / bounds.horizonNanos();
+    }
+
     private boolean hasRoom(long now) {
         if (!isBehind(now) && !isSwamped(now)) return open < calmRoom(now);
         boolean hasRoom = load(isLate(now), now) <= roomWhenBehind(now) && isBehind(now) && now - shutUntilNanos >= 0;
@@ -276,7 +298,10 @@ public final class Headroom {
     }
 
     private boolean isSwamped(long now) {
-        return isLate(now) && load(true, now) > Math.max(bounds.burst(), stallsWorth(now));
+        if (!isLate(now)) return false;
+        // Where more comes than is finished, the queue that nobody counts is longer than the load has it.
+        double unseenExcess = Math.max(0, arrivalRate - rate) * unseenNanos / SECOND;
+        return load(true, now) + unseenExcess > Math.max(bounds.burst(), stallsWorth(now));
     }
 
     private boolean isLate(long now) {
@@ -317,7 +342,9 @@ public final class Headroom {
         rate = faded(rate, bounds.horizonNanos(), now) + (double) cost * SECOND / bounds.horizonNanos();
         peakRate = Math.max(rate, faded(peakRate, PEAK_MEMORY_NANOS, now));
         wasPrompt = unseenNanos + waitedNanos < horizonNanos();
-        meanWaitNanos += (unseenNanos + waitedNanos - meanWaitNanos) / WAITS_IN_THE_MEAN;
+        long queuedNanos = unseenNanos + Math.max(0, waitedNanos - cost * OWN_NANOS_OF_A_COST);
+        double waits = Math.max(WAITS_IN_THE_MEAN, rate * SPAN_OF_THE_MEAN_NANOS / SECOND / Math.max(1, cost));
+        meanWaitNanos += (long) ((queuedNanos - meanWaitNanos) / waits);
         if (whole == null) watchThePile(Math.min(now - finishedNanos, LONGEST_GAP_NANOS), now);
         finishedNanos = now;
     }
@@ -325,11 +352,13 @@ public final class Headroom {
     /// The best recent rate may be one that it no longer has. What a stall has left is late too, but that pile shrinks.
     /// A part leaves this to its whole, or a slow ledger would hold it to the part's few calls at a time.
     private void watchThePile(long gapNanos, long now) {
-        boolean isLate = meanWaitNanos > Bounds.STALL_NANOS / 2;
+        boolean isLate = meanWaitNanos > bounds.pileNanos();
         lateForNanos += gapNanos;
+        if (lateForNanos < SECOND / 2) waitWhenLateNanos = Math.max(waitWhenLateNanos, meanWaitNanos);
         if (isLate && lateForNanos < SECOND) return;
-        if (isLate && load(true, finishedNanos) > bounds.least() && meanWaitNanos >= waitWhenLateNanos)
-            refusedNanos = now;
+        boolean shrinks = meanWaitNanos < SHRINKING * waitWhenLateNanos;
+        long excused = meanWaitNanos > Bounds.STALL_NANOS / 2 ? bounds.least() : bounds.burst();
+        if (isLate && load(true, finishedNanos) > excused && !shrinks) refusedNanos = now;
         lateForNanos = 0;
         waitWhenLateNanos = meanWaitNanos;
     }

@@ -32,7 +32,7 @@ public final class Genesis implements Writable {
     public static final long FIRST_EPOCH = 1;
     public static final int MAX_DECIMALS = 8;
     /// The version of the rules on which a new ledger is founded.
-    public static final int LATEST_RULES = FourthRules.VERSION;
+    public static final int LATEST_RULES = FifthRules.VERSION;
 
     private static final String FORMAT = "meridian-genesis/";
 

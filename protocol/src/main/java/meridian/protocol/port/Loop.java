@@ -31,6 +31,21 @@ public interface Loop {
         return nanoTime();
     }
 
+    /// While its process is busy, work should gather until a [tick][#untilTick] of this length, or of a multiple. It is
+    /// zero otherwise.
+    default long busyTickNanos() {
+        return 0;
+    }
+
+    default boolean gathersWork() {
+        return busyTickNanos() > 0;
+    }
+
+    /// The time until the wall clock's next multiple of this, at which other machines may act too.
+    default long untilTick(long tickNanos) {
+        return tickNanos - Math.floorMod(wallNanos(), tickNanos);
+    }
+
     default void after(Duration delay, Runnable task) {
         after(delay.toNanos(), task);
     }

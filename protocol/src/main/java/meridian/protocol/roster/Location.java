@@ -39,6 +39,11 @@ public record Location(String name) implements Writable {
         return namesMachine() ? name.substring(0, name.indexOf('/')) : name;
     }
 
+    /// A node with no location may be anywhere.
+    public boolean sharesASiteWith(Location other) {
+        return isKnown() && site().equals(other.site());
+    }
+
     public static Location read(Reader in) {
         return new Location(in.text(MAX_BYTES));
     }

@@ -22,10 +22,8 @@ public record SeatOrder(Roster roster) {
         return roster.with(List.of(), new Committee(committee.epoch(), committee.firstHeight(), order));
     }
 
-    /// A node with no location may be anywhere.
     public boolean shareASite(Member one, Member other) {
-        return locationOf(one).isKnown()
-                && locationOf(one).site().equals(locationOf(other).site());
+        return locationOf(one).sharesASiteWith(locationOf(other));
     }
 
     private Location locationOf(Member member) {

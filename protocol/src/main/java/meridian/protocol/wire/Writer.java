@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -142,6 +143,11 @@ public final class Writer {
     /// What has been written so far, without a copy.
     public ByteBuffer view() {
         return ByteBuffer.wrap(buffer, 0, size());
+    }
+
+    /// Adds what has been written so far.
+    public void addTo(MessageDigest digest) {
+        digest.update(buffer, 0, size);
     }
 
     /// Returns where the next so many bytes go, perhaps in a new buffer.

@@ -1,14 +1,14 @@
 package meridian.protocol.witness;
 
+import meridian.protocol.port.GuardedLoop;
 import meridian.protocol.port.Loop;
 
 /// A loop, for as long as one witness is in use. Its tasks and timers do nothing after that.
-public final class Term implements Loop {
-    private final Loop loop;
+public final class Term extends GuardedLoop {
     private volatile boolean isOver;
 
     public Term(Loop loop) {
-        this.loop = loop;
+        super(loop);
     }
 
     public void end() {
@@ -16,26 +16,7 @@ public final class Term implements Loop {
     }
 
     @Override
-    public void post(Runnable task) {
-        loop.post(() -> run(task));
-    }
-
-    @Override
-    public void after(long delayNanos, Runnable task) {
-        loop.after(delayNanos, () -> run(task));
-    }
-
-    @Override
-    public long nanoTime() {
-        return loop.nanoTime();
-    }
-
-    @Override
-    public long wallMillis() {
-        return loop.wallMillis();
-    }
-
-    private void run(Runnable task) {
+    protected void run(Runnable task) {
         if (!isOver) task.run();
     }
 }

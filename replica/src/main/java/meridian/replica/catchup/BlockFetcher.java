@@ -53,6 +53,7 @@ final class BlockFetcher {
     private volatile boolean nextBlockIsGone;
     private volatile boolean yieldsToTransfer;
     private @Nullable Due due;
+    private Peer.@Nullable Node lostNeighbour;
     private Target earlier = Target.NONE;
     private long earlierNanos;
     private long firstLackNanos;
@@ -103,8 +104,16 @@ final class BlockFetcher {
     List<Peer.Node> candidates() {
         var last = Set.copyOf(struggling);
         return context.sources(target.isFarAheadOf(context.status())).stream()
-                .sorted(Comparator.comparing(peer -> last.contains(peer) && context.isInOffice(peer)))
+                .sorted(Comparator.comparing(
+                        peer -> (last.contains(peer) || mayBeDark(peer)) && context.isInOffice(peer)))
                 .toList();
+    }
+
+    /// A node that prefers its own site would otherwise wait for each of that site's members in turn.
+    private boolean mayBeDark(Peer.Node peer) {
+        return lostNeighbour != null
+                && sources.shunned().contains(lostNeighbour)
+                && context.tree().shareASite(lostNeighbour, peer);
     }
 
     /// A member that asks for no turn would pass its stalls on, so it is drawn on last. Any thread.
@@ -316,6 +325,7 @@ final class BlockFetcher {
 
     private void giveUpOn(Peer.Node peer) {
         sources.shunned().forLapse(peer);
+        if (context.tree().shareASite(context.self(), peer)) lostNeighbour = peer;
         if (peer.equals(source)) source = null;
     }
 

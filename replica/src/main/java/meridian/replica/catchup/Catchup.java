@@ -261,6 +261,9 @@ public final class Catchup implements Part {
         Peer.Node parent = tree.parentOf(context.self());
         if (parent != null && !parent.equals(fetcher.source())) sources.probe(parent);
         boolean mayVote = tree.mayVote(context.self());
+        Peer.Node source = fetcher.source();
+        if (mayVote && source != null && !candidates.isEmpty() && !source.equals(candidates.getFirst()))
+            sources.probe(candidates.getFirst());
         boolean isBehind = fetcher.isStalled() || !isCurrent();
         if (isBehind && !mayVote && fetcher.isFed()) {
             sources.probeSome(candidates.stream().limit(SLOW_WATCHER_NEIGHBOURS).toList(), 1);

@@ -2,9 +2,11 @@ package meridian.replica.catchup;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Role;
 import meridian.protocol.roster.Roster;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /// Who takes blocks from whom. Standbys follow members, and watchers follow standbys and earlier watchers, so what a
 /// member sends does not depend on the number of watchers. Every node derives the same tree from the roster.
+///
+/// A node that may vote draws on its own site if it can. Each answer takes a round trip, so a distant source would
+/// leave it too far behind to take a seat, or to return to one.
 final class RelayTree {
     static final int FAN_OUT = 4;
 
@@ -46,7 +51,7 @@ final class RelayTree {
     Peer.@Nullable Node parentOf(Peer.Node node) {
         if (members.isEmpty()) return null;
         int standby = standbys.indexOf(node);
-        if (standby >= 0) return members.get(standby % members.size());
+        if (standby >= 0) return nearestFirst(turned(members, standby), node).getFirst();
         int watcher = watchers.indexOf(node);
         if (watcher < 0) return null;
         List<Peer.Node> roots = standbys.isEmpty() ? members : standbys;
@@ -65,7 +70,7 @@ final class RelayTree {
         var sources = new LinkedHashSet<Peer.Node>();
         Peer.Node parent = parentOf(self);
         if (parent != null && !(bulk && isMember(parent))) sources.add(parent);
-        if (mayVote(self) && !bulk) sources.addAll(turned(members, turn));
+        if (mayVote(self) && !bulk) sources.addAll(nearestFirst(turned(members, turn), self));
         sources.addAll(turned(standbys, turn));
         // Preferring only earlier watchers keeps the usual choices free of cycles.
         sources.addAll(turned(watchers.subList(0, Math.max(0, watchers.indexOf(self))), turn));
@@ -74,6 +79,21 @@ final class RelayTree {
         sources.addAll(turned(watchers, turn));
         sources.remove(self);
         return List.copyOf(sources);
+    }
+
+    boolean shareASite(Peer.Node one, Peer.Node other) {
+        return locationOf(one).sharesASiteWith(locationOf(other));
+    }
+
+    private Location locationOf(Peer.Node peer) {
+        Node node = roster.node(peer.name());
+        return node == null ? Location.UNKNOWN : node.location();
+    }
+
+    private List<Peer.Node> nearestFirst(List<Peer.Node> nodes, Peer.Node self) {
+        return nodes.stream()
+                .sorted(Comparator.comparing(other -> !shareASite(self, other)))
+                .toList();
     }
 
     private static List<Peer.Node> turned(List<Peer.Node> nodes, int turn) {

@@ -118,7 +118,8 @@ public final class BlockTree {
     void executed(Executed next) {
         Link link = links.get(next.block());
         boolean asForeseen = link != null
-                && next.heads().equals(link.heads)
+                && link.heads != null
+                && next.heads().agreeWith(link.heads)
                 && link.header.acts().isEmpty();
         if (!asForeseen) links.values().forEach(other -> other.heads = null);
         root = next;

@@ -3,6 +3,7 @@ package meridian.replica.flow;
 import java.util.HashSet;
 import java.util.Set;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.roster.Roster;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ public final class Load {
     private static final int DISTANT_CONGESTED_BYTES = 6 * CONGESTED_BYTES;
     private static final long NEAR_NANOS = 20_000_000;
     private static final long DISTANT_NANOS = 30_000_000;
+    private static final int DISTANT_TICKS_PER_BLOCK = 3;
     private static final int MAX_DOUBLINGS = 10;
 
     private final Timing timing;
@@ -24,6 +26,7 @@ public final class Load {
 
     private Peer.@Nullable Node congestedLeader;
     private long congestedBytes = CONGESTED_BYTES;
+    private long leastIntervalNanos;
     private @Nullable Long firstVotingNanos;
     private long lateNanos;
     private long lateSinceNanos;
@@ -34,6 +37,7 @@ public final class Load {
 
     public Load(Timing timing) {
         this.timing = timing;
+        leastIntervalNanos = timing.nanos(Span.BLOCK_INTERVAL);
     }
 
     /// A timer, or a batch's check, came this long after it was due.
@@ -54,9 +58,32 @@ public final class Load {
 
     /// The same rate keeps more in flight where sites are further apart, and that is no congestion. The bound
     /// grows faster than the round trip, since a central member's blocks wait for the others' quorums too.
-    public void carries(long quorumRoundTripNanos) {
-        double distance = Math.clamp((double) (quorumRoundTripNanos - NEAR_NANOS) / (DISTANT_NANOS - NEAR_NANOS), 0, 1);
-        congestedBytes = CONGESTED_BYTES + (long) (distance * (DISTANT_CONGESTED_BYTES - CONGESTED_BYTES));
+    public void carries(long quorumRoundTripNanos, int banks) {
+        congestedBytes =
+                CONGESTED_BYTES + (long) (distance(quorumRoundTripNanos) * (DISTANT_CONGESTED_BYTES - CONGESTED_BYTES));
+        leastIntervalNanos = leastIntervalNanos(timing, quorumRoundTripNanos, banks);
+    }
+
+    /// The least time between blocks that are not full. A block costs each member work for every bank. Between distant
+    /// sites a longer interval is a small part of a wait, and leaves members the slack to stay prompt.
+    public static long leastIntervalNanos(Timing timing, long quorumRoundTripNanos, int banks) {
+        long nearNanos = timing.nanos(Span.BLOCK_INTERVAL);
+        if (banks <= Roster.FEW_BANKS) return nearNanos;
+        long distantNanos = Math.clamp(
+                DISTANT_TICKS_PER_BLOCK * timing.nanos(Span.BATCH_TICK),
+                nearNanos,
+                timing.nanos(Span.MAX_BLOCK_INTERVAL));
+        return nearNanos + (long) (distance(quorumRoundTripNanos) * (distantNanos - nearNanos));
+    }
+
+    /// As last measured.
+    public long leastIntervalNanos() {
+        return leastIntervalNanos;
+    }
+
+    /// From 0 for near sites to 1 for distant ones.
+    private static double distance(long quorumRoundTripNanos) {
+        return Math.clamp((double) (quorumRoundTripNanos - NEAR_NANOS) / (DISTANT_NANOS - NEAR_NANOS), 0, 1);
     }
 
     /// What can be in flight at these distances without congestion.

@@ -121,7 +121,9 @@ public final class LogRoom {
         return excess;
     }
 
+    @SuppressWarnings("ReferenceEquality") // Most banks' states are the same objects as before.
     private long newBytes(List<BankState> banks, int bank, Roster next, long timeMillis) {
+        if (bank < counted.size() && counted.get(bank) == banks.get(bank)) return 0;
         LogUsage before = bank < counted.size() ? counted.get(bank).usage().log() : LogUsage.NONE;
         LogUsage after = banks.get(bank).usage().log();
         if (after.equals(before)) return 0;

@@ -27,6 +27,7 @@ public final class Pace {
     private record Proposed(long height, long nanos, int bytes, boolean limited) {}
 
     private final Timing timing;
+    private final Load load;
     private final Deque<Proposed> uncertified = new ArrayDeque<>();
     private long quickestNanos = Long.MAX_VALUE;
     private long delayNanos;
@@ -37,16 +38,19 @@ public final class Pace {
     private long batchesSinceIdle;
     private long busySinceNanos;
 
-    public Pace(Timing timing) {
+    public Pace(Timing timing, Load load) {
         this.timing = timing;
+        this.load = load;
     }
 
     /// The time from the last block to the next.
     public long intervalNanos() {
-        long leastNanos = timing.nanos(Span.BLOCK_INTERVAL);
         return lastWasFull
-                ? leastNanos
-                : Math.clamp(delayNanos / BLOCKS_PER_DELAY, leastNanos, timing.nanos(Span.MAX_BLOCK_INTERVAL));
+                ? timing.nanos(Span.BLOCK_INTERVAL)
+                : Math.clamp(
+                        delayNanos / BLOCKS_PER_DELAY,
+                        load.leastIntervalNanos(),
+                        timing.nanos(Span.MAX_BLOCK_INTERVAL));
     }
 
     /// Whether the last block was as large as a block may be, so that more is probably waiting.

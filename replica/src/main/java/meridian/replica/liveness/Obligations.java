@@ -123,7 +123,7 @@ public final class Obligations {
 
     /// A distant leader's block names a batch up to a round trip after it came here.
     private long relayNanos(long timeoutNanos) {
-        long detourNanos = farthestNanos + 2 * timing.nanos(Span.BLOCK_INTERVAL) + timing.nanos(Span.JITTER);
+        long detourNanos = farthestNanos + 2 * load.leastIntervalNanos() + timing.nanos(Span.JITTER);
         return Math.clamp(detourNanos, timeoutNanos / 3, 2 * timeoutNanos / 3);
     }
 

@@ -1,8 +1,8 @@
 package meridian.replica.liveness;
 
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import meridian.replica.pool.Pooled;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
@@ -18,7 +18,9 @@ public final class SlowLeader {
     private final int faults;
 
     /// For each bank, how many more of its batches were late than prompt in this window.
-    private final Map<Integer, Integer> lateInExcess = new HashMap<>();
+    private int[] lateInExcess = {};
+
+    private final BitSet active = new BitSet();
 
     private long windowStartNanos;
 
@@ -34,14 +36,18 @@ public final class SlowLeader {
         long promptNanos = timeouts.promptNanos(nowNanos) + timeouts.roundTripNanos() / 2;
         for (Pooled pooled : batches) {
             boolean late = nowNanos - pooled.arrivedNanos() > promptNanos;
-            lateInExcess.merge(pooled.batch().bank(), late ? 1 : -1, Integer::sum);
+            int bank = pooled.batch().bank();
+            if (bank >= lateInExcess.length) lateInExcess = Arrays.copyOf(lateInExcess, 2 * bank + 1);
+            lateInExcess[bank] += late ? 1 : -1;
+            active.set(bank);
         }
         if (nowNanos - windowStartNanos < timing.nanos(Span.DOUBT)) return false;
         long lateBanks =
-                lateInExcess.values().stream().filter(excess -> excess > 0).count();
-        int banks = lateInExcess.size();
+                Arrays.stream(lateInExcess).filter(excess -> excess > 0).count();
+        int banks = active.cardinality();
         boolean slow = lateBanks > 1 && (lateBanks == banks || lateBanks > Math.max(faults, banks / 2));
-        lateInExcess.clear();
+        Arrays.fill(lateInExcess, 0);
+        active.clear();
         windowStartNanos = nowNanos;
         return slow;
     }

@@ -94,7 +94,7 @@ public final class Timeouts {
     /// The longest that a prompt leader takes over one step: from a batch to its proposal, or from there to a
     /// notarization. The detour through the leader is at most one round trip.
     public long promptNanos(long nowNanos) {
-        long spacingNanos = 2 * (timing.nanos(Span.BLOCK_INTERVAL) + syncNanos());
+        long spacingNanos = 2 * (load.leastIntervalNanos() + syncNanos());
         return allowing(roundTripNanos + spacingNanos + timing.nanos(Span.JITTER), nowNanos);
     }
 

@@ -23,6 +23,7 @@ import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
+import meridian.replica.flow.Load;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
 
@@ -118,7 +119,7 @@ final class MemberWatch {
         others.values().forEach(conduct -> conduct.review(own, domain, parameters));
         hasJoinedIn |= others.values().stream().anyMatch(Conduct::hasSigned);
         boolean isKeepingUp = isKeepingUp(roster.committee(), nowNanos);
-        boolean isBurst = own.usualBlockBytes() >= BURST_BLOCK_BYTES;
+        boolean isBurst = own.usualBlockBytes() >= burstBlockBytes(roster);
         isAtEase = isKeepingUp && !isBurst && alongside(nowNanos) == others.size();
         long patienceNanos = patienceNanos(roster);
         compareGaits(roster, ownSyncNanos, nowNanos);
@@ -192,9 +193,7 @@ final class MemberWatch {
     private void compareGaits(Roster roster, long ownSyncNanos, long nowNanos) {
         List<Gait> gaits = others.values().stream().map(Conduct::gait).toList();
         long longestTripNanos = Conduct.nanos(roster.parameters(), Parameter.LATENESS_MILLIS);
-        long farthestNanos =
-                gaits.stream().mapToLong(Gait::roundTripNanos).max().orElse(0);
-        long explainedNanos = Math.min(2 * farthestNanos + timing.nanos(Span.BASE_TIMEOUT), longestTripNanos);
+        long explainedNanos = Math.min(2 * farthestNanos() + timing.nanos(Span.BASE_TIMEOUT), longestTripNanos);
         gaits.forEach(gait -> gait.look(longestTripNanos, explainedNanos, nowNanos));
         ownGait.beat(nowNanos, 0);
         ownGait.look(0, 0, nowNanos);
@@ -206,6 +205,27 @@ final class MemberWatch {
                 .limit(roster.committee().faults() + 1L)
                 .max()
                 .orElseThrow();
+    }
+
+    /// Where blocks are always further apart, an ordinary rate makes them larger. It goes by the (f+1)th farthest
+    /// member, since liars could otherwise feign a distance and have a member that trails a burst replaced.
+    private long burstBlockBytes(Roster roster) {
+        long tripNanos = others.values().stream()
+                .map(conduct -> conduct.gait().roundTripNanos())
+                .sorted(Comparator.reverseOrder())
+                .skip(roster.committee().faults())
+                .findFirst()
+                .orElse(0L);
+        long intervalNanos =
+                Load.leastIntervalNanos(timing, tripNanos, roster.banks().size());
+        return BURST_BLOCK_BYTES * intervalNanos / timing.nanos(Span.BLOCK_INTERVAL);
+    }
+
+    private long farthestNanos() {
+        return others.values().stream()
+                .mapToLong(conduct -> conduct.gait().roundTripNanos())
+                .max()
+                .orElse(0);
     }
 
     /// It outlasts the turns of all liars, even if they come in a row.

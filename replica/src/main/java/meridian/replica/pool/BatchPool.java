@@ -4,10 +4,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
@@ -42,7 +40,10 @@ public final class BatchPool {
     }
 
     private final Door door;
-    private final Map<Integer, BankQueue> queues = new ConcurrentHashMap<>();
+
+    /// By bank. It is replaced whole as it grows.
+    private volatile List<BankQueue> queues = List.of();
+
     private final PoolIndex byHash = new PoolIndex();
 
     /// Every bank that has a batch here, and some that lately had.
@@ -64,8 +65,8 @@ public final class BatchPool {
 
     /// Whether checking another of this bank's batches would be wasted. Safe on any thread.
     public boolean isFull(int bank) {
-        BankQueue queue = queues.get(bank);
-        return queue != null && queue.isFull();
+        List<BankQueue> known = queues;
+        return bank < known.size() && known.get(bank).isFull();
     }
 
     /// Admits a batch whose key is in force and whose signature is valid.
@@ -87,9 +88,9 @@ public final class BatchPool {
         record Holder(int bank, BankQueue queue, double burden) {}
         var holders = new PriorityQueue<Holder>(
                 Comparator.comparingDouble(Holder::burden).reversed().thenComparingInt(Holder::bank));
-        queues.forEach((bank, queue) -> {
-            if (queue.heapBytes() > 0) holders.add(new Holder(bank, queue, queue.burdenAt(nowNanos)));
-        });
+        waitingBanks(queues.size()).stream()
+                .forEach(bank ->
+                        holders.add(new Holder(bank, queue(bank), queue(bank).burdenAt(nowNanos))));
         long assuredBytes = MAX_HEAP_BYTES / 2 / holders.size();
         while (heapBytes() > MAX_HEAP_BYTES - SLACK_BYTES) {
             moved.set(holders.element().bank);
@@ -151,7 +152,7 @@ public final class BatchPool {
     /// Drops the batches whose positions are taken.
     public void ordered(Heads heads) {
         for (int bank = 0; bank < heads.byBank().size(); bank++) {
-            if (heads.of(bank).equals(ordered.of(bank))) continue;
+            if (heads.agreeOn(bank, ordered)) continue;
             queue(bank).ordered(heads.of(bank));
             moved.set(bank);
         }
@@ -159,14 +160,21 @@ public final class BatchPool {
     }
 
     public void dropArrivedBefore(long nanos) {
-        for (BankQueue queue : queues.values()) queue.removeOldestWhile(pooled -> pooled.arrivedNanos() - nanos < 0);
+        Predicate<Pooled> isOld = pooled -> pooled.arrivedNanos() - nanos < 0;
+        for (int bank = waiting.nextSetBit(0); bank >= 0; bank = waiting.nextSetBit(bank + 1))
+            queue(bank).removeOldestWhile(isOld);
     }
 
     public void retain(Predicate<Batch> wanted) {
-        for (BankQueue queue : queues.values()) queue.removeIf(pooled -> !wanted.test(pooled.batch()));
+        for (BankQueue queue : queues) queue.removeIf(pooled -> !wanted.test(pooled.batch()));
     }
 
     private BankQueue queue(int bank) {
-        return queues.computeIfAbsent(bank, _ -> new BankQueue(byHash));
+        if (bank >= queues.size()) {
+            var more = new ArrayList<>(queues);
+            while (more.size() <= 2 * bank) more.add(new BankQueue(byHash));
+            queues = more;
+        }
+        return queues.get(bank);
     }
 }

@@ -14,6 +14,25 @@ public record Heads(List<ChainHead> byBank) {
         return bank < byBank.size() ? byBank.get(bank) : ChainHead.EMPTY;
     }
 
+    /// Whether a bank has the same head in both. Most are one object, which is then not read.
+    @SuppressWarnings("ReferenceEquality")
+    public boolean agreeOn(int bank, Heads others) {
+        ChainHead own = of(bank);
+        ChainHead other = others.of(bank);
+        return own == other
+                || (own.sequence() == other.sequence()
+                        && own.batch().equals(other.batch())
+                        && own.opening().equals(other.opening()));
+    }
+
+    public boolean agreeWith(Heads others) {
+        if (byBank.size() != others.byBank.size()) return false;
+        for (int bank = 0; bank < byBank.size(); bank++) {
+            if (!agreeOn(bank, others)) return false;
+        }
+        return true;
+    }
+
     /// What execution will make of the heads, unless an act changes a key first.
     ///
     /// @param skipped hears of each batch that it will pass over

@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -43,7 +45,7 @@ public final class PostOffice implements Part {
 
     /// What a node can spare for letters.
     public enum Duty {
-        /// A watcher, a member that is strained, or a node that is behind and is not the only standby.
+        /// A watcher, a strained member if there are standbys, or a node that is behind and is not the only standby.
         NONE(0),
         /// Gateways turn to members only for what no standby carries.
         MEMBER(32 << 20),
@@ -66,10 +68,11 @@ public final class PostOffice implements Part {
     private final Supplier<Duty> duty;
     private final Map<Integer, LinkedHashMap<Peer.Gateway, Box>> boxes = new HashMap<>();
     private final BooleanSupplier hasNewForms;
-    /// These two take no lock, since the threads of other lanes use them.
+    /// These take no lock, since the threads of other lanes use them.
     private final Map<Integer, Peer.Gateway> writers = new ConcurrentHashMap<>();
 
-    private final Map<Integer, Long> knockedNanos = new ConcurrentHashMap<>();
+    private final Map<Integer, Set<Peer.Gateway>> connected = new ConcurrentHashMap<>();
+    private final Map<Peer.Gateway, Long> knockedNanos = new ConcurrentHashMap<>();
     private final Map<Integer, TokenBucket> bySender = new HashMap<>();
     private final Map<Pair, TokenBucket> byPair = new HashMap<>();
     private final TokenBucket inAll;
@@ -105,18 +108,43 @@ public final class PostOffice implements Part {
                     network.broadcast(to, new Carry(gateway.bank(), carry.fromBox(), carry.toBox(), carry.parcel()));
             }
             case PostMessage.Listening _ -> {}
-            case PostMessage.Knock knock -> passOn(knock);
+            case PostMessage.Knock knock -> passOn(gateway, knock);
         }
     }
 
-    private void passOn(PostMessage.Knock knock) {
+    @Override
+    public void connected(Peer peer) {
+        if (peer instanceof Peer.Gateway gateway) gatewaysOf(gateway.bank()).add(gateway);
+    }
+
+    @Override
+    public void disconnected(Peer peer) {
+        if (!(peer instanceof Peer.Gateway gateway)) return;
+        gatewaysOf(gateway.bank()).remove(gateway);
+        knockedNanos.remove(gateway);
+    }
+
+    private Set<Peer.Gateway> gatewaysOf(int bank) {
+        return connected.computeIfAbsent(bank, _ -> new CopyOnWriteArraySet<>());
+    }
+
+    /// Another bank wakes only the writer. A gateway wakes its twins, which are to keep what it has.
+    private void passOn(Peer.Gateway from, PostMessage.Knock knock) {
+        if (!hasNewForms.getAsBoolean()) return;
         Peer.Gateway writer = writers.get(knock.bank());
-        if (writer == null || !hasNewForms.getAsBoolean()) return;
+        if (writer != null) wake(writer, knock);
+        if (from.bank() != knock.bank()) return;
+        for (Peer.Gateway twin : gatewaysOf(from.bank())) {
+            if (!twin.equals(from)) wake(twin, knock);
+        }
+    }
+
+    private void wake(Peer.Gateway gateway, PostMessage.Knock knock) {
         long now = clock.getAsLong();
-        Long before = knockedNanos.get(knock.bank());
+        Long before = knockedNanos.get(gateway);
         if (before != null && now - before < KNOCK_NANOS) return;
-        knockedNanos.put(knock.bank(), now);
-        network.send(writer, knock);
+        knockedNanos.put(gateway, now);
+        network.send(gateway, knock);
     }
 
     private synchronized boolean listen(Peer.Gateway gateway, long box) {

@@ -285,7 +285,10 @@ final class EpochService {
         tickedNanos = seat.now();
         Committee committee = seat.committee();
         node.load().late(Math.max(lateNanos, node.arrivals().lagNanos(tickedNanos)), tickedNanos);
-        node.load().carries(node.timeouts().roundTripNanos());
+        node.load()
+                .carries(
+                        node.timeouts().roundTripNanos(),
+                        tree.root().heads().byBank().size());
         node.silence().measured(node.health().farRoundTripNanos());
         node.load().synced(guard.syncs().usualNanos());
         node.timeouts()

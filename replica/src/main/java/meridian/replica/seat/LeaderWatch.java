@@ -1,17 +1,19 @@
 package meridian.replica.seat;
 
 import java.lang.System.Logger.Level;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Stream;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.Descent;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Beat;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
@@ -65,10 +67,14 @@ final class LeaderWatch {
     private final BlockTree tree;
     private final Heartbeats heartbeats;
     private final boolean mayUrge;
+    private final long seatedNanos;
     private final Map<Integer, Long> votedHeights = new HashMap<>();
 
     /// Those in whose turns views have ended since one last had a block executed.
     private final Set<Integer> deposed = new HashSet<>();
+
+    /// The turns whose clocks have yet to start, since the block that began each is not final.
+    private final Deque<Turn> untimed = new ArrayDeque<>();
 
     private Turn turn;
     private Obligations obligations;
@@ -85,6 +91,9 @@ final class LeaderWatch {
 
     /// Whose clock runs. A turn is over only once its last block is final.
     private int timed;
+
+    /// Whether that member began this epoch. It goes on with its turn even if it had handed over in a void block.
+    private boolean timedSinceEpochBegan;
 
     /// Why this node left the view. Doubts that come later are mostly the effect of that.
     private Doubt cause = Doubt.NONE;
@@ -105,7 +114,7 @@ final class LeaderWatch {
         this.heartbeats = heartbeats;
         this.mayUrge = mayUrge;
         urges = new Urges(node.timing(), seat.committee());
-        countedNanos = seat.now();
+        seatedNanos = countedNanos = seat.now();
         turn = newTurn();
         obligations = newObligations(0);
         doubts = newDoubts();
@@ -132,7 +141,9 @@ final class LeaderWatch {
         }
         // With a failed view between, a liar could otherwise hold up the same transfers twice.
         if (deposed.contains(turn.leader())) fault = new Fault(Doubt.OUT_OF_TURN, Committee.NO_SEAT, nowNanos);
-        startClock();
+        untimed.clear();
+        startClock(turn);
+        timedSinceEpochBegan = view == 1;
         LOG.log(
                 Level.INFO,
                 "epoch " + seat.epoch() + " view " + view + " is led by "
@@ -186,8 +197,10 @@ final class LeaderWatch {
             if (urges.include(seat.index())) judgeLastBlock();
             obligations.turnPassed();
             turn = newTurn();
+            untimed.add(turn);
         }
-        if (timed != turn.leader() && consensus.finalHeight() >= turn.baseHeight()) startClock();
+        while (!untimed.isEmpty()
+                && consensus.finalHeight() >= untimed.getFirst().baseHeight()) startClock(untimed.removeFirst());
     }
 
     /// A censor that hands over when it is urged would otherwise never be found out.
@@ -197,10 +210,11 @@ final class LeaderWatch {
             fault = new Fault(Doubt.WITHHOLDING, turn.leader(), seat.now());
     }
 
-    private void startClock() {
-        timed = turn.leader();
+    private void startClock(Turn next) {
+        timed = next.leader();
+        timedSinceEpochBegan = false;
         urges = new Urges(node.timing(), seat.committee());
-        wasReady = votedHeights.getOrDefault(timed, -1L) >= turn.baseHeight();
+        wasReady = votedHeights.getOrDefault(timed, -1L) >= next.baseHeight();
         node.turns().began(seat.peer(timed));
     }
 
@@ -217,13 +231,21 @@ final class LeaderWatch {
             Descent descent = block.descent();
             if (descent.endsTurn()
                     && descent.proposer() != seat.index()
-                    && !tree.isFarBehind()
+                    && mayJudge(block)
                     && !heartbeats.acceptsSuccessor(descent.proposer(), descent.successor()))
                 fault = new Fault(Doubt.OUT_OF_TURN, descent.proposer(), seat.now());
             Link parent = descent.beginsView() ? null : tree.get(block.parent());
             block = parent == null ? null : parent.header();
         }
         if (backed != null) checkedHeight = Math.max(checkedHeight, backed.height());
+    }
+
+    /// A node that has just taken its seat has not heard whom the members skip. And once the successor's blocks are
+    /// executed, it counts among the last leaders. The quorum that voted for those has judged in time.
+    private boolean mayJudge(BlockHeader handover) {
+        return seat.now() - seatedNanos >= node.timing().nanos(Span.DOUBT)
+                && handover.height() >= tree.root().height()
+                && !tree.isFarBehind();
     }
 
     void proposed(Link link) {
@@ -253,9 +275,11 @@ final class LeaderWatch {
 
     private void timeBatches(Link link, long notarizedNanos) {
         if (link.header().descent().proposer() != turn.leader()) return;
-        List<Pooled> batches = link.header().batches().stream()
-                .flatMap(hash -> Stream.ofNullable(node.batches().get(hash)))
-                .toList();
+        var batches = new ArrayList<Pooled>(link.header().batches().size());
+        for (Hash hash : link.header().batches()) {
+            Pooled pooled = node.batches().get(hash);
+            if (pooled != null) batches.add(pooled);
+        }
         if (turn.slow().notarized(batches, notarizedNanos)) node.health().demote(seat.peer(turn.leader()), seat.now());
     }
 
@@ -430,7 +454,8 @@ final class LeaderWatch {
         Doubt stalled = obligations.overdue(nowNanos);
         // A node that is far behind may not know whose turn it is.
         if (stalled != Doubt.NONE || tree.isFarBehind()) return stalled;
-        return node.turns().isOverdrawn(seat.peer(timed), node.timeouts().blockNanos(nowNanos))
+        long enteringNanos = timedSinceEpochBegan ? node.timing().nanos(Span.IDLE_INTERVAL) : 0;
+        return node.turns().isOverdrawn(seat.peer(timed), node.timeouts().blockNanos(nowNanos) + enteringNanos)
                         || urges.areIgnoredFor(node.timeouts().handoverNanos(nowNanos), nowNanos)
                 ? Doubt.OUT_OF_TURN
                 : Doubt.NONE;

@@ -57,7 +57,7 @@ record NodeState(
                 shares,
                 new ActPool(),
                 load,
-                new Pace(timing),
+                new Pace(timing, load),
                 new WindowPace(),
                 timeouts,
                 new Patience(timing, timeouts, batches, shares),

@@ -39,7 +39,6 @@ import meridian.replica.liveness.Waste;
 import meridian.replica.pool.Arrivals;
 import meridian.replica.pool.BatchPool;
 import meridian.replica.pool.BatchPool.Source;
-import meridian.replica.pool.Heads;
 import meridian.replica.pool.Pooled;
 import meridian.replica.port.Part;
 import meridian.replica.port.Platform;
@@ -346,7 +345,7 @@ public final class Ordering implements Part {
     private void follow(Standing next) {
         boolean rosterChanged = standing == null || !standing.roster().equals(next.roster());
         standing = next;
-        batches.ordered(new Heads(next.heads()));
+        batches.ordered(next.heads());
         node.shares().follow(next.banks(), next.roster(), next.commit().timeMillis());
         counts.follow(next);
         if (!rosterChanged) return;

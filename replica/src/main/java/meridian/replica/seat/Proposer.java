@@ -145,8 +145,8 @@ final class Proposer {
     Block firstBlockAfter(Standing end) {
         long nowNanos = seat.now();
         node.arrivals().collect();
-        var inFlight = new InFlight(end.heads().size(), List.of());
-        List<Batch> batches = select(new Heads(end.heads()), inFlight, nowNanos);
+        var inFlight = new InFlight(end.banks().size(), List.of());
+        List<Batch> batches = select(end.heads(), inFlight, nowNanos);
         if (batches.isEmpty()) return null;
         var start = ChainEnd.ofEpoch(end.roster().committee(), end.commit().block());
         long timeMillis = node.windowPace()

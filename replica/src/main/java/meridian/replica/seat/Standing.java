@@ -1,5 +1,6 @@
 package meridian.replica.seat;
 
+import java.util.Arrays;
 import java.util.List;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
@@ -11,13 +12,20 @@ import meridian.replica.membership.MembershipState;
 import meridian.replica.pool.Heads;
 
 /// The ledger after a block, as far as ordering cares.
-public record Standing(Commit commit, List<BankState> banks, MembershipState membership) {
-    Roster roster() {
-        return membership.roster();
+public record Standing(Commit commit, List<BankState> banks, MembershipState membership, Heads heads) {
+    /// Finds the heads on the caller's thread, which spares the ordering loop a walk over all banks.
+    public Standing(Commit commit, List<BankState> banks, MembershipState membership) {
+        this(commit, banks, membership, headsOf(banks, membership));
     }
 
-    List<ChainHead> heads() {
-        return banks.stream().map(membership::headOf).toList();
+    private static Heads headsOf(List<BankState> banks, MembershipState membership) {
+        var heads = new ChainHead[banks.size()];
+        for (int bank = 0; bank < heads.length; bank++) heads[bank] = membership.headOf(banks.get(bank));
+        return new Heads(Arrays.asList(heads));
+    }
+
+    Roster roster() {
+        return membership.roster();
     }
 
     long height() {
@@ -29,7 +37,6 @@ public record Standing(Commit commit, List<BankState> banks, MembershipState mem
     }
 
     Executed asRoot() {
-        return new Executed(
-                height(), commit.block(), commit.timeMillis(), new Heads(heads()), roster(), membership::admits);
+        return new Executed(height(), commit.block(), commit.timeMillis(), heads, roster(), membership::admits);
     }
 }

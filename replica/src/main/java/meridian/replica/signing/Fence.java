@@ -33,6 +33,12 @@ public final class Fence {
 
     private static final Duration KEEPING_INTERVAL = Duration.ofMillis(250);
 
+    /// The ledger has replaced the key, which is kept until the block log reaches this height. The block that ends its
+    /// epoch may need its COMMIT, and need it again after a lost message or a restart.
+    ///
+    /// @param isLive whether that happened while this process ran, and not in an earlier life that it is replaying
+    private record Retirement(long height, boolean isLive) {}
+
     private final Platform platform;
     private final Loop loop;
     private final SigningDomain domain;
@@ -66,6 +72,9 @@ public final class Fence {
     private boolean oldKeySilent;
     /// The ledger has retired the key with which this process started, so it holds none that it must keep.
     private boolean wasRetired;
+
+    private @Nullable Retirement retirement;
+    private long loggedHeight;
 
     /// Calls `changed` whenever [#guardFor] may have a new answer.
     public Fence(
@@ -139,6 +148,8 @@ public final class Fence {
 
     /// The block log holds everything up to this height.
     public void logged(long height) {
+        loggedHeight = Math.max(loggedHeight, height);
+        retireIfDue();
         if (guard == null || height <= noteDueHeight) return;
         noteDueHeight = Long.MAX_VALUE;
         fencesKeyBeyondRestart();
@@ -161,6 +172,7 @@ public final class Fence {
     public @Nullable SigningGuard guardFor(Committee committee) {
         int seat = committee.seatOf(self);
         boolean holdsKey = guard != null
+                && retirement == null
                 && seat != Committee.NO_SEAT
                 && committee.member(seat).votingKey().equals(guard.key());
         return holdsKey && isClearedFor(committee) ? guard : null;
@@ -193,7 +205,7 @@ public final class Fence {
     /// Whether the fresh key should be ordered, which it should not be while another copy of the node may be
     /// running.
     public boolean wantsKeyOrdered() {
-        return guard != null && isFenced() && oldKeySilent;
+        return guard != null && retirement == null && isFenced() && oldKeySilent;
     }
 
     public void follow(Roster next, long height) {
@@ -203,13 +215,19 @@ public final class Fence {
         if (missedRestart != null) noteDueHeight = height;
         if (before != null && guard != null && guard.key().equals(keyIn(before)) && isFenced()) {
             wasRetired = true;
-            if (recoversKeyInForce()) return;
-            // Replaced while this process ran, and not in some earlier life that it is only now replaying.
-            if (settled != null && settled.isComplete(loop.nanoTime()) && height > settled.certifiedHeight())
-                stopAfterFence("its voting key was replaced by one that it does not hold");
-            else fence("its voting key was replaced after this disk was written");
+            boolean isLive =
+                    settled != null && settled.isComplete(loop.nanoTime()) && height > settled.certifiedHeight();
+            retirement = new Retirement(next.committee().firstHeight() - 1, isLive);
+            retireIfDue();
         }
         tick();
+    }
+
+    private void retireIfDue() {
+        Retirement due = retirement;
+        if (due == null || loggedHeight < due.height() || recoversKeyInForce()) return;
+        if (due.isLive()) stopAfterFence("its voting key was replaced by one that it does not hold");
+        else fence("its voting key was replaced after this disk was written");
     }
 
     /// Shows a restarted node what it has signed. Silence clears nobody, so there is no answer until this node has read
@@ -260,7 +278,7 @@ public final class Fence {
     }
 
     private void tick() {
-        if (guard == null || roster == null) return;
+        if (guard == null || roster == null || retirement != null) return;
         Committee committee = roster.committee();
         boolean isRetired = isFenced() && guard.hasVotedBefore(committee.epoch());
         wasRetired |= isRetired;
@@ -326,6 +344,7 @@ public final class Fence {
 
     private void dropKey() {
         guard = null;
+        retirement = null;
         journaled = List.of();
         earlierCheck = null;
         oldKeySilent = false;

@@ -40,12 +40,12 @@ class LoadTest {
 
     @Test
     void distantSitesCarryMoreThoughThatMayFillAWindow() {
-        load.carries(50 * MILLI);
+        load.carries(50 * MILLI, 30);
         load.inFlight(2 << 20, LEADER, 0);
         assertFalse(load.isCongested(0));
         assertTrue(load.mayFillAWindow(0));
 
-        load.carries(20 * MILLI);
+        load.carries(20 * MILLI, 30);
         load.inFlight(2 << 20, LEADER, 0);
         assertTrue(load.isCongested(0));
     }

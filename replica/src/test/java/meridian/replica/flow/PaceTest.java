@@ -11,7 +11,8 @@ class PaceTest {
     private static final long ROUND_TRIP = 20 * MILLI;
     private static final int MIB = 1 << 20;
 
-    private final Pace pace = new Pace(Timing.DEFAULT);
+    private final Load load = new Load(Timing.DEFAULT);
+    private final Pace pace = new Pace(Timing.DEFAULT, load);
     private long height;
 
     @Test
@@ -21,6 +22,20 @@ class PaceTest {
         certify(100, 1000, 130);
         assertEquals(30.0, (double) pace.intervalNanos() / MILLI, 1);
         certify(1, MIB, 130);
+        assertEquals(4 * MILLI, pace.intervalNanos());
+    }
+
+    @Test
+    void withManyBanksTheLeastIntervalFollowsTheRoundTripUnlessBlocksAreFull() {
+        load.carries(65 * MILLI, 30);
+        assertEquals(4 * MILLI, pace.intervalNanos());
+        load.carries(20 * MILLI, 1000);
+        assertEquals(4 * MILLI, pace.intervalNanos());
+        load.carries(25 * MILLI, 1000);
+        assertEquals(11 * MILLI, pace.intervalNanos());
+        load.carries(2000 * MILLI, 1000);
+        assertEquals(18 * MILLI, pace.intervalNanos());
+        certify(1, MIB, 40);
         assertEquals(4 * MILLI, pace.intervalNanos());
     }
 

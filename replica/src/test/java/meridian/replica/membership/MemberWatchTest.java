@@ -5,10 +5,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import meridian.protocol.act.Change;
 import meridian.protocol.act.Complaint;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ConsensusMessage.Committed;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
+import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Charter;
+import meridian.protocol.roster.Role;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
 import meridian.replica.timing.Span;
@@ -19,6 +25,7 @@ class MemberWatchTest {
     private static final Duration STEP = Duration.ofMillis(200);
     private static final Timing TIMING =
             Timing.DEFAULT.with(Span.DOUBT, STEP.multipliedBy(2)).with(Span.HEARTBEAT_INTERVAL, STEP);
+    private static final Duration DISTANT_ROUND_TRIP = Duration.ofMillis(50);
     private static final int SMALL_BLOCK = 20 << 10;
     private static final int LARGE_BLOCK = 1 << 20;
     private static final long STARTED_MILLIS = 1000;
@@ -31,6 +38,7 @@ class MemberWatchTest {
     private final MemberWatch watch = new MemberWatch(consortium.domain, "node-1", STEP, TIMING, 0);
     private final List<Commit> commits = new ArrayList<>();
     private long lostMillis;
+    private int lastDistant;
     private int lastSigner = 6;
 
     MemberWatchTest() {
@@ -42,6 +50,24 @@ class MemberWatchTest {
         assertEquals(List.of(), run(60, LARGE_BLOCK, LATE));
         assertEquals(List.of(), run(12, SMALL_BLOCK, LATE));
         assertEquals(List.of(new Complaint("node-7", Complaint.Reason.SLOW)), run(3, SMALL_BLOCK, LATE));
+    }
+
+    /// Such blocks hold 18 ms of 200,000 transfers a second.
+    @Test
+    void blocksThatAreLargeOnlyForTheirIntervalAreNoBurst() {
+        admitManyBanks();
+        lastDistant = 7;
+
+        assertEquals(List.of(), run(30, LARGE_BLOCK, LATE));
+        assertEquals(List.of(new Complaint("node-7", Complaint.Reason.SLOW)), run(15, 200 << 10, LATE));
+    }
+
+    @Test
+    void liarsThatFeignDistanceCannotDenyABurst() {
+        admitManyBanks();
+        lastDistant = 3;
+
+        assertEquals(List.of(), run(60, 200 << 10, LATE));
     }
 
     @Test
@@ -87,6 +113,19 @@ class MemberWatchTest {
         assertEquals(List.of(new Complaint("node-7", Complaint.Reason.SILENT)), run(2, SMALL_BLOCK, DEAD));
     }
 
+    private void admitManyBanks() {
+        var participants = IntStream.range(0, Roster.FEW_BANKS)
+                .mapToObj(i -> consortium
+                        .newBank("P" + i, Role.STANDBY)
+                        .description()
+                        .bank()
+                        .with(Charter.asked(false, null)))
+                .toList();
+        var governors = consortium.roster().governors().stream().map(Bank::name).toList();
+        Change.AdmitBanks.inParts(participants)
+                .forEach(part -> consortium.enact(consortium.approvedBy(part, governors)));
+    }
+
     private void haveAnOutage() {
         run(1, SMALL_BLOCK, 0);
         lostMillis += 5000;
@@ -112,7 +151,9 @@ class MemberWatchTest {
     }
 
     private void beat(int member, int height) {
-        watch.received("node-" + member, new Heartbeat(1, 1, false, 0, 0, 0, 0), () -> height * STEP.toNanos());
+        long nowNanos = height * STEP.toNanos();
+        long echoNanos = member > lastDistant ? 0 : nowNanos - DISTANT_ROUND_TRIP.toNanos();
+        watch.received("node-" + member, new Heartbeat(1, 1, false, 0, 0, echoNanos, 0), () -> nowNanos);
     }
 
     private void sign(int member, int height) {

@@ -149,7 +149,8 @@ class SeatRulesTest {
     }
 
     @Test
-    void swapsAreLimitedInRateAndSlownessMost() {
+    void swapsAreLimitedInRateAndSlownessMostUnderVersion4() {
+        var _ = ledger.underVersion(4);
         ledger.enact(ledger.swap("node-1", "node-8", 5, SLOW));
         ledger.assertRefused("too many swaps for slowness", ledger.swap("node-2", "node-9", 5, SLOW));
         for (int i = 2; i <= 4; i++) ledger.enact(ledger.swap("node-" + i, "node-" + (7 + i)));
@@ -159,8 +160,17 @@ class SeatRulesTest {
     }
 
     @Test
+    void swapsForSlownessComeInABurstAndThenSlowly() {
+        for (int i = 1; i <= 3; i++) ledger.enact(ledger.swap("node-" + i, "node-" + (7 + i), 5, SLOW));
+        ledger.pass(Duration.ofSeconds(3));
+        ledger.assertRefused("too many swaps for slowness", ledger.swap("node-4", "node-11", 5, SLOW));
+        ledger.enact(ledger.swap("node-4", "node-11"));
+    }
+
+    @Test
     void liarsCannotMakeSlownessUrgent() {
         ledger.enact(ledger.swap("node-1", "node-8", 5, SLOW));
+        for (int i = 6; i <= 7; i++) ledger.enact(ledger.swap("node-" + i, "node-" + (4 + i), 5, SLOW));
         var attestations =
                 new ArrayList<>(ledger.swap("node-2", "node-9", 5, SLOW).attestations());
         for (int i = 0; i < 2; i++)

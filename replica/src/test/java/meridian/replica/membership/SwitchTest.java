@@ -11,6 +11,7 @@ import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
+import meridian.protocol.agent.CurrentBranch;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.crypto.Sha256;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,8 @@ class SwitchTest {
         var ledger = new Consortium(1);
         ledger.execute(1);
 
-        assertEquals(CutOver.NONE.withFourth(CutOver.NONE), cutOverOf(ledger));
+        var fromTheStart = new CutOver.Fifth(0, 0, CurrentBranch.FOUNDING);
+        assertEquals(CutOver.NONE.withFourth(CutOver.NONE).withFifth(fromTheStart), cutOverOf(ledger));
         assertEquals(1, ledger.roster().committee().epoch());
     }
 

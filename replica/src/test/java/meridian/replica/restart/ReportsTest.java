@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.List;
 import java.util.function.Function;
 import meridian.protocol.act.Act;
+import meridian.protocol.agent.CurrentBranch;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.ChainEnd;
@@ -30,7 +31,8 @@ class ReportsTest extends FourBanks {
                 () -> tailOf(List.of(first), List.of(block(2, 11, base.block(), NOW)), List.of()));
         assertRefused("no report holds block 11", () -> tailOf(List.of(second), List.of(), List.of()));
         assertRefused("another branch", () -> tailOf(List.of(block(1, 11, Hash.ZERO, NOW)), List.of(), List.of()));
-        var forged = Batch.opening(new SigningDomain(Hash.ZERO, SCHEME), newKey(), 0, Hash.ZERO, Hash.ZERO);
+        var forged = Batch.opening(
+                new SigningDomain(Hash.ZERO, SCHEME), newKey(), 0, Hash.ZERO, Hash.ZERO, CurrentBranch.FOUNDING.id());
         for (Block unsound : List.of(
                 block(Act.Restart.VIEW, 11, base.block(), NOW),
                 block(1, 11, base.block(), 2 * NOW),

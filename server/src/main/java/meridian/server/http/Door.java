@@ -20,12 +20,13 @@ final class Door {
     private static final long COST_WHILE_ARRIVING = Bounds.WRITES.least() / 2;
 
     /// What the doors of a server share.
-    record Hall(Headroom writes, Headroom messages, FloodLimit.Company company, LongSupplier clock) {
+    record Hall(Headroom writes, Headroom messages, FloodLimit.Company company, SocketLag lag, LongSupplier clock) {
         Hall(int cores, LongSupplier clock) {
             this(
                     new Headroom(Bounds.writesOn(cores), clock),
                     new Headroom(Bounds.messagesOn(cores), clock),
                     new FloodLimit.Company(),
+                    new SocketLag(clock),
                     clock);
         }
     }
@@ -120,6 +121,7 @@ final class Door {
 
     private final Headroom allWrites;
     private final FloodLimit flood;
+    private final SocketLag lag;
     private volatile long lastChunkedBytes = RequestReader.READ_BYTES;
 
     Door(Hall hall) {
@@ -129,6 +131,7 @@ final class Door {
         inOutage = new Headroom(Bounds.WRITES, clock);
         inSeemingOutage = hall.writes.newPart(Bounds.WRITES);
         allWrites = hall.writes;
+        lag = hall.lag;
         flood = new FloodLimit(hall.company, clock.getAsLong());
     }
 
@@ -136,13 +139,23 @@ final class Door {
     /// @throws HttpError if the write would wait too long
     Pass enter(Request request, long announcedBytes, long unreadNanos) {
         long bytes = announcedBytes == CHUNKED ? lastChunkedBytes : announcedBytes;
-        long cost = costOf(request, bytes);
         if (mayFlood(request.work())) flood.offered(transfersIn(bytes), clock.getAsLong());
+        Headroom room = roomFor(request.work());
+        if (!admits(room, request, bytes, unreadNanos)) refuse(request);
+        return new Pass(request, room, bytes, announcedBytes == CHUNKED);
+    }
+
+    /// Decides about one more like this [Work#WRITE_OR_REPLY], and gives it no pass.
+    boolean admitsAnother(Request like, long bytes, long unreadNanos) {
+        return admits(messages, like, bytes, unreadNanos);
+    }
+
+    private boolean admits(Headroom room, Request request, long bytes, long unreadNanos) {
+        lag.note(unreadNanos);
+        long cost = costOf(request, bytes);
         // A message ends in a write to the same ledger.
         boolean isLedgerBehind = request.work() == Work.WRITE_OR_REPLY && writes.isBehind() && !writes.admits(cost);
-        Headroom room = roomFor(request.work());
-        if (isLedgerBehind || !room.admits(cost, unreadNanos)) refuse(request);
-        return new Pass(request, room, bytes, announcedBytes == CHUNKED);
+        return !isLedgerBehind && room.admits(cost, unreadNanos);
     }
 
     private Headroom roomFor(Work work) {

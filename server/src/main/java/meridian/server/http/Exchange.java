@@ -150,6 +150,10 @@ final class Exchange {
         });
     }
 
+    Request request() {
+        return request;
+    }
+
     boolean isRead() {
         return request.method().equals("GET") || request.method().equals("HEAD");
     }

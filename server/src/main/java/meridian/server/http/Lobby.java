@@ -12,7 +12,7 @@ import meridian.transport.io.IoThreads;
 /// The connections that have not shown a token. Half of the seats are kept by whoever came first, so a flood cannot
 /// drive out a connection that was opened before it. In the other half the address with the most seats makes room,
 /// its oldest first. So idle sockets cannot keep a newcomer out, and a flood drives out only its own. One is closed
-/// only a moment later, in case its request has come and is not yet read.
+/// only a moment later, or longer in an overload, in case its request has come and is not yet read.
 ///
 /// It stands on the listening channel, where it also counts every open socket. Any thread may call it.
 final class Lobby extends ChannelInboundHandlerAdapter {
@@ -20,6 +20,12 @@ final class Lobby extends ChannelInboundHandlerAdapter {
     /// Netty asks Linux for this many ready sockets at a time.
     private static final int READ_IN_A_ROUND = 4096;
 
+    /// A caller's token comes with its third message, after a handshake, and each waits for the sockets' lag.
+    private static final int MESSAGES_TO_A_TOKEN = 3;
+
+    static final long LONGEST_CHANCE_NANOS = 5_000_000_000L;
+
+    private final SocketLag lag;
     private final int seatsOfAKind;
     private final int maxOpen;
     private final Set<Channel> kept = new HashSet<>();
@@ -31,6 +37,7 @@ final class Lobby extends ChannelInboundHandlerAdapter {
 
     Lobby(Shares shares) {
         seatsOfAKind = Math.max(1, shares.lobbySeats() / 2);
+        lag = shares.lag();
         maxOpen = shares.allConnections();
     }
 
@@ -65,7 +72,22 @@ final class Lobby extends ChannelInboundHandlerAdapter {
         if (passing.size() <= seatsOfAKind) return;
         Channel oldest = passing.removeOldestOfLargestSource();
         leaving.add(oldest);
-        var _ = oldest.eventLoop().schedule(() -> turnOut(oldest, 1), LAST_CHANCE_MILLIS, TimeUnit.MILLISECONDS);
+        long sinceNanos = System.nanoTime();
+        var _ = oldest.eventLoop()
+                .schedule(() -> outwaitTheLag(oldest, sinceNanos), LAST_CHANCE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /// A thread that is behind, and reads only a few sockets in a round, has not come to it yet. If it were closed, its
+    /// caller would dial again, and drive out the next.
+    private void outwaitTheLag(Channel channel, long sinceNanos) {
+        long chanceNanos = Math.min(MESSAGES_TO_A_TOKEN * lag.nanos(), LONGEST_CHANCE_NANOS);
+        long leftNanos = chanceNanos - (System.nanoTime() - sinceNanos);
+        if (leftNanos <= 0) {
+            turnOut(channel, 1);
+        } else {
+            var _ = channel.eventLoop()
+                    .schedule(() -> outwaitTheLag(channel, sinceNanos), leftNanos, TimeUnit.NANOSECONDS);
+        }
     }
 
     /// A timer runs only after another round of reading.

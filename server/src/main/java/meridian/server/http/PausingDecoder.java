@@ -1,6 +1,7 @@
 package meridian.server.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
@@ -15,6 +16,8 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /// Netty's decoder, made to stop at any point. Not reading the socket is too coarse, since one read can hold
 /// thousands of them. Confined to the connection's thread.
@@ -38,6 +41,11 @@ final class PausingDecoder extends HttpRequestDecoder {
     /// The most that one read brings of a body of known length.
     static final int BODY_READ_BYTES = 128 << 10;
 
+    /// Is shown the bytes at the start of each request, and says whether it has taken that request.
+    private @Nullable Predicate<ByteBuf> shortcut;
+
+    private byte @Nullable [] latestHead;
+    private boolean isAtStart = true;
     private int headers;
     private long bodyBytesLeft;
     private boolean paused;
@@ -62,6 +70,16 @@ final class PausingDecoder extends HttpRequestDecoder {
                 };
             }
         };
+    }
+
+    /// While it has one, it also keeps the [#latestHead].
+    void setShortcut(@Nullable Predicate<ByteBuf> taker) {
+        shortcut = taker;
+    }
+
+    /// Null unless that came in one piece, and is short.
+    byte @Nullable [] latestHead() {
+        return latestHead;
     }
 
     void pause() {
@@ -128,14 +146,23 @@ final class PausingDecoder extends HttpRequestDecoder {
             hasDiscarded = true;
             in.skipBytes(in.readableBytes());
         } else if (!paused || bodyBytesLeft > 0) {
+            if (isAtStart && shortcut != null && shortcut.test(in)) return;
             int before = out.size();
+            int from = in.readerIndex();
             super.decode(context, in, out);
+            if (isAtStart) {
+                int bytes = in.readerIndex() - from;
+                boolean isKept = shortcut != null && out.size() > before && bytes <= KnownHead.MAX_BYTES;
+                latestHead = isKept ? ByteBufUtil.getBytes(in, from, bytes) : null;
+                isAtStart = false;
+            }
             for (int i = before; i < out.size(); i++) count(out.get(i));
         }
     }
 
     private void count(Object part) {
         if (part instanceof LastHttpContent) {
+            isAtStart = true;
             bodyBytesLeft = 0;
         } else if (part instanceof HttpContent content) {
             bodyBytesLeft = Math.max(0, bodyBytesLeft - content.content().readableBytes());

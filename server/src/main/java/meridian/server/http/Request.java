@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class Request {
     private Work work = Work.OTHER;
     private volatile boolean isTurnedAway;
     private boolean isOverloaded;
+    private volatile RepeatedRefusal.@Nullable Offer offer;
     private @Nullable CompletionStage<?> taking;
     private int copiesOfBody;
     private LongConsumer heap = _ -> {};
@@ -210,6 +212,16 @@ public final class Request {
     /// For the handler of a [Work#WRITE_OR_REPLY]: whether a write would have been refused by its head.
     public boolean isOverloaded() {
         return isOverloaded;
+    }
+
+    /// For that handler to refuse it, and to say which other bodies it would refuse.
+    public Response refuse(RepeatedRefusal refusal, Predicate<byte[]> isRefused) {
+        offer = new RepeatedRefusal.Offer(refusal, isRefused);
+        return refusal.response();
+    }
+
+    RepeatedRefusal.@Nullable Offer refusalOnOffer() {
+        return offer;
     }
 
     void setOverloaded() {

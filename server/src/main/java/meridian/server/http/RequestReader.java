@@ -1,5 +1,6 @@
 package meridian.server.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -45,6 +46,11 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     /// Of costly answers. Linux would take 4 MB for each connection, all to be made for a caller that may never read.
     private static final long UNSENT_BYTES = 64 << 10;
 
+    private static final long REFUSAL_KEPT_NANOS = 10_000_000_000L;
+
+    /// The connection's last request that its handler has refused.
+    private record Refused(KnownHead head, Request request, Party party, RepeatedRefusal.Offer offer) {}
+
     private final Routes routes;
     private final HttpLimits limits;
     private final Shares shares;
@@ -74,6 +80,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     /// Who is charged for `heldBytes`.
     private Party holder;
 
+    private @Nullable Refused refused;
+    private long refusedNanos;
     private int heldBytes;
     private int unpausedBytes;
     private boolean isInBody;
@@ -206,14 +214,17 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         current = new Exchange(request, handler, party, limits.bodyBytes());
         long length = HttpUtil.getContentLength(head, 0L);
         current.makeRoom(length);
-        long freeNanos = answeredNanos.isEmpty() ? Long.MAX_VALUE : System.nanoTime() - answeredNanos.getAsLong();
-        current.passDoor(channel, HttpUtil.isTransferEncodingChunked(head) ? Door.CHUNKED : length, freeNanos);
+        current.passDoor(channel, HttpUtil.isTransferEncodingChunked(head) ? Door.CHUNKED : length, freeNanos());
         if (isKnown) current.chargeOverhead();
         else countUncharged();
         holdsBackTheNext |= current.isCostly();
         if (current.isCostly()) channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BYTES);
         if (!lacksConnection) manner = asked;
         if (awaitsContinue) responses.sendContinue();
+    }
+
+    private long freeNanos() {
+        return answeredNanos.isEmpty() ? Long.MAX_VALUE : System.nanoTime() - answeredNanos.getAsLong();
     }
 
     private void takeConnection() {
@@ -235,6 +246,34 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         if (exchange.isPutOff()) pause();
         current = null;
         responses.enqueue(answer, exchange, manner);
+        RepeatedRefusal.Offer offer = exchange.request().refusalOnOffer();
+        if (offer != null && manner.equals(Manner.USUAL)) keepRefusal(exchange.request(), offer);
+    }
+
+    private void keepRefusal(Request request, RepeatedRefusal.Offer offer) {
+        byte[] bytes = decoder.latestHead();
+        KnownHead head = bytes == null ? null : KnownHead.of(bytes);
+        refused = head == null ? null : new Refused(head, request, party, offer);
+        refusedNanos = System.nanoTime();
+        decoder.setShortcut(this::refuseAgain);
+    }
+
+    /// See [RepeatedRefusal].
+    private boolean refuseAgain(ByteBuf in) {
+        Refused last = refused;
+        if (last == null || isLast || isDraining || responses.outstanding() > 0 || !channel.isWritable()) return false;
+        KnownHead.Repeat next = last.head.atStartOf(in);
+        if (next == null || !last.offer.isRefused().test(next.body())) return false;
+        long unreadNanos = Math.min(freeNanos(), Departure.unreadNanos(channel));
+        if (last.party.door().admitsAnother(last.request, next.body().length, unreadNanos)) return false;
+        in.skipBytes(next.bytes());
+        last.offer.refusal().send(channel);
+        refusedNanos = System.nanoTime();
+        deadline.requestEnded(refusedNanos);
+        answeredNanos = OptionalLong.of(refusedNanos);
+        party = last.party;
+        keepPace(true, next.body().length, true);
+        return true;
     }
 
     private void refuse(HttpError refusal) {
@@ -329,6 +368,10 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     /// The caller's clock runs only while the server owes it nothing.
     private void checkTime() {
         long now = System.nanoTime();
+        if (now - refusedNanos > REFUSAL_KEPT_NANOS) {
+            refused = null;
+            decoder.setShortcut(null);
+        }
         if (responses.isStalled(now)) {
             IoThreads.hangUp(channel);
         } else if (responses.outstanding() == 0 && deadline.hasPassed(now)) {

@@ -40,6 +40,7 @@ final class ResponseWriter {
     /// @param isOld whether it is of HTTP/1.0, which has no chunks
     record Manner(boolean keepAlive, boolean headOnly, boolean isOld) {
         static final Manner LAST = new Manner(false, false, false);
+        static final Manner USUAL = new Manner(true, false, false);
 
         static Manner of(HttpRequest head) {
             return new Manner(
@@ -151,7 +152,7 @@ final class ResponseWriter {
             if (response == null) break;
             unanswered.remove();
             switch (response.body()) {
-                case Response.Bytes(byte[] content) -> sendWhole(next, response, content);
+                case Response.Bytes _ -> sendLast(next, whole(response, next.manner));
                 case Response.Stream body -> startStream(next, response, body);
             }
         }
@@ -175,13 +176,15 @@ final class ResponseWriter {
         }
     }
 
-    private void sendWhole(Slot slot, Response response, byte[] content) {
+    /// Of a response that has all its bytes.
+    static HttpResponse whole(Response response, Manner manner) {
+        byte[] content = ((Response.Bytes) response.body()).content();
         var message = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1,
                 HttpResponseStatus.valueOf(response.status()),
-                slot.manner.headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(content));
+                manner.headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(content));
         message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
-        sendLast(slot, withHeaders(message, response, slot.manner));
+        return withHeaders(message, response, manner);
     }
 
     /// Without chunks, the end of the connection marks the end of the body, and only a reset says that it is not

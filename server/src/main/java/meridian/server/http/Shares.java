@@ -36,6 +36,7 @@ final class Shares {
     private final Party strangers;
     private final int lobbySeats;
     private final int connections;
+    private final SocketLag lag;
 
     /// Connections get at most half of `openFiles`, since the process needs the rest for its data and its peers.
     Shares(HttpLimits limits, Set<String> names, long openFiles) {
@@ -56,6 +57,7 @@ final class Shares {
         var readersConnections = new AtomicLong(commonConnections.get() / 2);
         var readersBytes = new AtomicLong(limits.commonBytes());
         var hall = new Door.Hall(Runtime.getRuntime().availableProcessors(), System::nanoTime);
+        lag = hall.lag();
         var nothing = new AtomicLong();
         for (String name : names) {
             var party = new Party(
@@ -139,6 +141,10 @@ final class Shares {
     /// For connections that have not shown a token.
     int lobbySeats() {
         return lobbySeats;
+    }
+
+    SocketLag lag() {
+        return lag;
     }
 
     int allConnections() {

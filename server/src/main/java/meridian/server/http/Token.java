@@ -27,7 +27,11 @@ public record Token(Hash hash) {
     }
 
     public static Token read(Path file) {
-        String secret = SecretFiles.read(file);
+        return inFile(SecretFiles.read(file), file);
+    }
+
+    /// For a secret that has been read from this file.
+    public static Token inFile(String secret, Path file) {
         if (secret.length() < MIN_LENGTH) {
             throw new StartupException("weak_token", file + " must hold at least " + MIN_LENGTH + " characters");
         }

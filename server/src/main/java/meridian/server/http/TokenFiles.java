@@ -17,13 +17,20 @@ import meridian.transport.process.StartupException;
 public final class TokenFiles {
     private static final System.Logger LOG = System.getLogger(TokenFiles.class.getName());
 
+    private final Function<Path, Token> reader;
     private final Map<Path, Reload> reloads = new LinkedHashMap<>();
     private final Map<Token, Path> files = new HashMap<>();
     private final Map<Path, Token> tokens = new HashMap<>();
 
     /// Refuses with a [StartupException] unless every file holds a token of its own.
     public TokenFiles(List<Path> first) {
-        for (Path file : first) add(file, Token.read(file));
+        this(first, Token::read);
+    }
+
+    /// The same for files that have more than a secret.
+    public TokenFiles(List<Path> first, Function<Path, Token> reader) {
+        this.reader = reader;
+        for (Path file : first) add(file, reader.apply(file));
     }
 
     private void add(Path file, Token token) {
@@ -42,7 +49,7 @@ public final class TokenFiles {
         for (Path file : wanted) {
             reloads.computeIfAbsent(file, _ -> new Reload()).ifChanged(List.of(file), () -> {
                 files.remove(tokens.remove(file));
-                add(file, Token.read(file));
+                add(file, reader.apply(file));
             });
         }
         if (before.equals(tokens)) return false;

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import meridian.protocol.genesis.FifthRules;
 import meridian.protocol.genesis.Genesis;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -15,12 +14,7 @@ import tools.jackson.databind.node.ObjectNode;
 ///
 /// @param rulesKnown the highest version of the rules that it knows. It knows all those below
 public record Build(String release, int rulesKnown) {
-    /// Tests set this variable of the environment to `5`, and a command and its processes then found a ledger on that
-    /// version of the rules, propose it and say that they know it. Nothing else may: see `journal/window.md`.
-    public static final String TEST_RULES = "MERIDIAN_TEST_RULES";
-
-    public static final Build THIS =
-            new Build(ownRelease(), "5".equals(System.getenv(TEST_RULES)) ? FifthRules.VERSION : Genesis.LATEST_RULES);
+    public static final Build THIS = new Build(ownRelease(), Genesis.LATEST_RULES);
 
     /// The last release that reported none, and the only one of those that can run beside this one.
     private static final Build SILENT = new Build("3.0.0", 2);

@@ -1,5 +1,6 @@
 package meridian.server.metrics;
 
+import com.sun.management.ThreadMXBean;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
@@ -14,6 +15,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.File;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -58,6 +60,11 @@ public final class Metrics {
         gauge("disk.free.bytes", "Space left for the data folder", Tags.empty(), folder::getUsableSpace);
         gauge("disk.size.bytes", "Size of the data folder's device", Tags.empty(), folder::getTotalSpace);
         counter(
+                "heap.allocated.bytes",
+                "All that its threads have taken of the heap",
+                Tags.empty(),
+                () -> ManagementFactory.getPlatformMXBean(ThreadMXBean.class).getTotalThreadAllocatedBytes());
+        counter(
                 "log.dropped.lines",
                 "Lines that the log's reader was too slow for",
                 Tags.empty(),
@@ -87,6 +94,12 @@ public final class Metrics {
                 .tags(tags)
                 .register(registry);
         sources.putIfAbsent(counter.getId(), total);
+    }
+
+    public void forgetCounter(String name, Tags tags) {
+        var id = new Meter.Id("meridian." + name, tags, null, null, Meter.Type.COUNTER);
+        registry.remove(id);
+        sources.remove(id);
     }
 
     /// Drops every series with this value for a tag, so that another source can take its place.

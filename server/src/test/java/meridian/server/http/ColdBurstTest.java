@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Map;
@@ -81,10 +82,53 @@ class ColdBurstTest {
         for (Wire call : calls) assertEquals(200, call.answer().status());
     }
 
+    @Test
+    void norIfItsThreadFinishesEachWriteBeforeItReadsTheNext() throws Exception {
+        int burst = 1000;
+        assumeTrue(OS.LINUX.isCurrentOs() && Shares.openFileLimit() > 8L * burst);
+        var routes = new Routes(Map.of(Token.of("good"), "B01"));
+        routes.add("POST", "/slow", head -> {
+            head.countAs(Work.WRITE_OR_REPLY);
+            return Handler.immediate(_ -> {
+                LockSupport.parkNanos(1_000_000);
+                return Response.text(200, "text/plain", "");
+            });
+        });
+        IoThreads finishing = resources.add(IoThreads.finishingFirst("finishing", 1));
+        HttpServer server = serve(finishing, routes, burst / 8);
+
+        var starved = new CompletableFuture<Void>();
+        finishing.next().execute(starved::join);
+        long beganNanos;
+        var calls = new ArrayList<Wire>();
+        try {
+            while (calls.size() < burst) {
+                calls.add(resources.add(new Wire(server)));
+                calls.getLast().send(Wire.head("POST /slow", "good", 0));
+            }
+            finishing.next().execute(() -> LockSupport.parkNanos(200_000_000));
+            beganNanos = System.nanoTime();
+        } finally {
+            starved.complete(null);
+        }
+        try {
+            for (Wire call : calls) assertEquals(200, call.answer().status());
+        } catch (SocketException reset) {
+            assumeTrue(
+                    System.nanoTime() - beganNanos < Lobby.LONGEST_CHANCE_NANOS,
+                    "the machine is so busy that the burst outlasted the longest that a connection is kept unread");
+            throw reset;
+        }
+    }
+
     private HttpServer serve(Routes routes, int connections) {
+        return serve(threads, routes, connections);
+    }
+
+    private HttpServer serve(IoThreads on, Routes routes, int connections) {
         var limits = new HttpLimits(1 << 20, 1 << 30, 8 * connections, Duration.ofMinutes(1), Duration.ofMinutes(1));
         return resources.add(
-                new HttpServer(threads, new HttpSettings(FreePorts.next(), null), limits, routes, Long.MAX_VALUE));
+                new HttpServer(on, new HttpSettings(FreePorts.next(), null), limits, routes, Long.MAX_VALUE));
     }
 
     private Wire get(HttpServer server, String path) throws Exception {

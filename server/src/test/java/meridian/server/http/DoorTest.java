@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import meridian.protocol.flow.Bounds;
 import meridian.server.http.Routes.Handler;
 import meridian.server.http.Wire.Answer;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class DoorTest {
     private static final Response OK = Response.text(200, "text/plain", "");
+    private static final RepeatedRefusal SHED = new RepeatedRefusal(Response.text(429, "text/plain", "shed"));
     private static final Duration LONG = Duration.ofMinutes(5);
     private static final int LARGE = (2 << 20) + 10_000;
 
@@ -41,6 +43,7 @@ class DoorTest {
     private final IoThreads threads = resources.add(new IoThreads("http", 1));
     private final Semaphore started = new Semaphore(0);
     private final CompletableFuture<Response> gate = new CompletableFuture<>();
+    private final AtomicInteger handled = new AtomicInteger();
     private final AtomicInteger paid = new AtomicInteger();
     private final AtomicInteger madeKibibytes = new AtomicInteger();
     private final List<String> order = new CopyOnWriteArrayList<>();
@@ -59,6 +62,7 @@ class DoorTest {
                 case "pay" -> Handler.immediate(this::pay);
                 case "sort" ->
                     Handler.immediate(request -> Response.text(200, "text/plain", "" + request.isOverloaded()));
+                case "shed" -> Handler.immediate(this::shed);
                 case "take" ->
                     Handler.immediate(request -> {
                         request.takenAt(CompletableFuture.completedFuture(null));
@@ -75,6 +79,15 @@ class DoorTest {
         });
         var limits = new HttpLimits(8 << 20, 0, 400, LONG, LONG);
         server = resources.add(HttpServer.onLoopback(threads, limits, routes));
+    }
+
+    /// A body that begins with an `x` is new work.
+    private Response shed(Request request) {
+        handled.incrementAndGet();
+        Predicate<byte[]> isNew = body -> body[0] == 'x';
+        return request.isOverloaded() && isNew.test(request.body())
+                ? request.refuse(SHED, isNew)
+                : Response.of(200, "text/plain", request.body());
     }
 
     private Response pay(Request request) {
@@ -258,6 +271,39 @@ class DoorTest {
         gate.complete(OK);
         for (int i = 0; i < 128; i++) assertEquals(200, wire.answer().status());
         assertEquals("false", wire.answer().body());
+    }
+
+    @Test
+    void aRefusalIsRepeatedWithoutItsHandlerOnlyForWhatThatWouldRefuse() throws Exception {
+        Wire backlog = backlogOf(request("POST /WRITE/wait", "greedy", LARGE));
+        assertEquals(429, status("POST /WRITE/pay", "greedy"));
+        String line = "POST /WRITE_OR_REPLY/shed";
+        var shed = new Answer(429, false, "shed");
+        Wire wire = connect();
+        for (int length : List.of(10, 10, 1, 99, 2000, 10))
+            assertEquals(shed, wire.call(request(line, "greedy", length)));
+        assertEquals(2, handled.get());
+
+        String inBody = request(line, "greedy", 3);
+        wire.send(request(line, "greedy", 5) + head(line, "greedy", 5) + "reply" + request(line, "greedy", 7)
+                + head(line, "greedy", inBody.length()) + inBody + request(line, "good", 3));
+        for (String body : List.of("shed", "reply", "shed", inBody, "xxx"))
+            assertEquals(body, wire.answer().body());
+
+        String whole = request(line, "greedy", 12);
+        for (int cut = 1; cut < whole.length(); cut += 7) {
+            assertEquals(shed, wire.call(whole));
+            wire.send(whole.substring(0, cut));
+            assertEquals(shed, wire.call(whole.substring(cut)));
+        }
+        assertEquals(shed, wire.call(whole));
+        assertEquals(400, wire.call(whole.replace("12", "1 2")).status());
+
+        Wire later = connect();
+        for (int i = 0; i < 3; i++) assertEquals(shed, later.call(whole));
+        gate.complete(OK);
+        assertEquals(200, backlog.answer().status());
+        assertEquals(200, later.call(whole).status());
     }
 
     private Wire backlogOf(String request) throws Exception {

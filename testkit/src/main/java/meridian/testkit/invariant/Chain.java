@@ -56,7 +56,7 @@ public final class Chain {
 
     private int rulesVersion;
     private long branch;
-    private final BiConsumer<Integer, Placement> placed;
+    private BiConsumer<Integer, Placement> placed;
     private final List<Commit> commits = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
     private final List<Roster> rosters = new ArrayList<>();
@@ -142,6 +142,11 @@ public final class Chain {
     /// The listener runs within the step that shows the change, so it must only schedule what is to follow.
     public void onRosterChange(Runnable listener) {
         rosterChanged = listener;
+    }
+
+    /// Adds one that hears of each operation and its bank, as that is executed.
+    void onPlacement(BiConsumer<Integer, Placement> listener) {
+        placed = placed.andThen(listener);
     }
 
     public Optional<AccountState> accountAt(AccountId account, long height) {

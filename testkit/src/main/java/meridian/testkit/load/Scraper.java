@@ -69,7 +69,8 @@ final class Scraper {
                                                 .equals(gateways.get(i).name()))
                                         .map(Entry::bank)
                                         .collect(toSet()),
-                                read.get(i).cpuSeconds()))
+                                read.get(i).cpuSeconds(),
+                                read.get(i).allocatedBytes()))
                         .toList(),
                 seconds);
     }

@@ -1,6 +1,7 @@
 package meridian.testkit.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ import meridian.client.Reasons;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.view.FeedReader;
+import meridian.gateway.access.TokenLimits;
 import meridian.gateway.exchange.Exchange;
 import meridian.gateway.exchange.Lives;
 import meridian.gateway.inbox.Delivery;
@@ -31,6 +34,7 @@ import meridian.gateway.iso.ByBank;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.FinalAnswers;
 import meridian.gateway.iso.Investigation;
+import meridian.gateway.iso.IsoSettings;
 import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
@@ -46,11 +50,20 @@ import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Reach;
 import meridian.gateway.letter.Ticket;
+import meridian.gateway.limit.Spender;
+import meridian.gateway.limit.Spenders;
+import meridian.gateway.mirror.Mirror;
 import meridian.gateway.payer.BankPayer;
+import meridian.gateway.presence.Presence;
+import meridian.gateway.queue.PaymentQueue;
+import meridian.gateway.queue.QueuePage;
+import meridian.gateway.queue.QueueStore;
+import meridian.gateway.record.PaymentLog;
 import meridian.gateway.shard.Shards;
 import meridian.gateway.store.CreditIndex;
 import meridian.gateway.store.Fate;
 import meridian.gateway.store.StoredSpool;
+import meridian.gateway.tally.MessageTally;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
@@ -63,6 +76,7 @@ import meridian.protocol.operation.Operations;
 import meridian.protocol.port.Loop;
 import meridian.testkit.invariant.Agreement;
 import meridian.testkit.invariant.Agreement.Offer;
+import meridian.testkit.invariant.OneCredit;
 import meridian.testkit.invariant.Restitution;
 import meridian.testkit.invariant.Restitution.Part;
 import meridian.testkit.simulation.machine.Dice;
@@ -74,6 +88,8 @@ public final class BankSystems {
 
     private static final int PAYEE = 20;
 
+    private static final int QUEUE_CAPACITY = 2000;
+
     /// One process of a gateway.
     private final class Life implements Lives.Ground {
         final Gateway core;
@@ -83,6 +99,9 @@ public final class BankSystems {
         final SimSpool spool;
         final FeedReader reader;
         final StoredSpool letters;
+        final Mirror mirror;
+        final Spenders spenders;
+        final QueueStore queued;
         final Lives exchanges;
         final FinalAnswers finals = new FinalAnswers();
 
@@ -95,8 +114,12 @@ public final class BankSystems {
             Loop storeLoop = gateway.loop("store");
             letters = spool.newProcess(storeLoop);
             reader = new FeedReader(core, storeLoop, () -> spool.tables);
-            exchanges = new Lives(core, this);
+            mirror = spool.newMirror(gateway.loop("mirror"), () -> ++mirrorLives);
+            spenders = new Spenders(core, keys, () -> loop, new SplittableRandom(mirrorLives));
+            queued = new QueueStore(gateway.loop("queue"), () -> spool.tables, mirror, spenders, QUEUE_CAPACITY);
+            exchanges = new Lives(core, this, horizons.getOrDefault(gateway.name(), IsoSettings.USUAL_HORIZON));
             exchanges.awaitKnock();
+            mirror.start(this::exchange);
         }
 
         Exchange exchange() {
@@ -105,9 +128,18 @@ public final class BankSystems {
 
         @Override
         public Exchange exchange(Gateway view, Loop share, Shards shards, CreditIndex credits) {
-            var means = new BankPayer.Means(keys, finals, null);
+            var means = new BankPayer.Means(keys, finals, null, MessageTally.unseen(), record);
             return new Exchange(
-                    view, share, shards, dice.fork(), credits, letters, means, () -> translator(core, loop));
+                    view,
+                    share,
+                    shards,
+                    dice.fork(),
+                    credits,
+                    letters,
+                    queued,
+                    means,
+                    () -> translator(core, loop),
+                    () -> Presence.SIGNED_ON);
         }
 
         @Override
@@ -136,7 +168,8 @@ public final class BankSystems {
         }
 
         BankPayer.Caller caller(Duration timeout) {
-            return new BankPayer.Caller(Await.DEFAULT, timeout, loop::post);
+            Spender spender = limits.isAny() ? spenders.of("payments", limits) : null;
+            return new BankPayer.Caller(Await.DEFAULT, timeout, loop::post, spender);
         }
     }
 
@@ -152,8 +185,14 @@ public final class BankSystems {
 
     private final Map<Offer, Long> amounts = new HashMap<>();
     private final Map<String, Life> lives = new HashMap<>();
+    private final Map<String, Duration> horizons = new HashMap<>();
     private final Map<String, Hash> ownSecrets = new HashMap<>();
     private final Map<PublicKey, UUID> deposits = new HashMap<>();
+
+    private long mirrorLives;
+    private boolean queues;
+    private PaymentLog record = PaymentLog.NONE;
+    private TokenLimits limits = TokenLimits.NONE;
 
     public BankSystems(Consortium consortium, Dice dice) {
         this.consortium = consortium;
@@ -172,17 +211,13 @@ public final class BankSystems {
                 if (!agreement.wasMade(used)
                         && !returned.contains(used)
                         && !marks.contains(used)
-                        && !reservesAnOffer(operation)
+                        && !(limits.isAny() && operation instanceof Operation.Cancel)
+                        && !OneCredit.reserves(operation)
                         && !claimsAReturn(bank, operation)
                         && !deposits.containsValue(used.id())) continue;
                 var _ = consortium.checker().banks().submitted(bank, machine + " by offer", operation, Await.DEFAULT);
             }
         });
-    }
-
-    private static boolean reservesAnOffer(Operation operation) {
-        return operation instanceof Operation.Cancel cancel
-                && cancel.reference().hex().matches("1a.{36}");
     }
 
     private boolean claimsAReturn(int bank, Operation operation) {
@@ -264,6 +299,7 @@ public final class BankSystems {
                             .translate(posted.document().messages())
                             .stream()
                             .map(listed)
+                            .map(each -> queues ? each : withNoLeeway(each))
                             .toList();
                     return life.exchange()
                             .pay(payments, posted.cuttings(), life.caller(timeout))
@@ -279,16 +315,49 @@ public final class BankSystems {
                 });
     }
 
+    /// From now on payments come with a token that has this sum for a day.
+    public void limitTheDayTo(long sum) {
+        limits = new TokenLimits(Set.of(), TokenLimits.NO_MOST, sum);
+    }
+
+    /// For the gateways that start from now on.
+    public void recordIn(PaymentLog log) {
+        record = log;
+    }
+
+    /// Until then all goes straight to the payer, so that a pacs.009 can stand for any offer that needs no system.
+    public void letPaymentsWait() {
+        queues = true;
+    }
+
+    private static meridian.gateway.iso.Payment withNoLeeway(meridian.gateway.iso.Payment read) {
+        return new meridian.gateway.iso.Payment(
+                read.message(),
+                read.transaction(),
+                read.payerBank(),
+                read.listedBank(),
+                read.formerBank(),
+                read.payeeBank(),
+                read.instruction(),
+                null);
+    }
+
     /// Sends a pacs.004, each time under a new `MsgId`, and returns its id.
     public UUID giveBack(SimGateway gateway, Part part, Duration timeout, Consumer<Verdict> then) {
+        return giveBack(gateway, part, "", timeout, then);
+    }
+
+    /// The same, with more elements about its payment.
+    public UUID giveBack(SimGateway gateway, Part part, String quote, Duration timeout, Consumer<Verdict> then) {
         Genesis genesis = consortium.genesis();
         String pacs004 = """
                 <PmtRtr><GrpHdr><MsgId>%d</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr><TxInf><RtrId>%s</RtrId>
-                <OrgnlUETR>%s</OrgnlUETR><RtrdIntrBkSttlmAmt Ccy="%s">%s</RtrdIntrBkSttlmAmt></TxInf></PmtRtr>
+                <OrgnlUETR>%s</OrgnlUETR>%s<RtrdIntrBkSttlmAmt Ccy="%s">%s</RtrdIntrBkSttlmAmt></TxInf></PmtRtr>
                 """.formatted(
                         dice.nextLong(),
                         part.name(),
                         part.original().id(),
+                        quote,
                         genesis.currency(),
                         Amount.format(part.amount(), genesis.decimals()));
         Posted posted = Pacs008.readAndKeep(pacs004.getBytes(UTF_8), null, 1).recast();
@@ -350,6 +419,10 @@ public final class BankSystems {
                 then);
     }
 
+    public void listQueue(SimGateway gateway, Consumer<QueuePage> then) {
+        call(gateway, life -> life.exchange().listQueue(new PaymentQueue.Query(-1, null, new byte[0], 1000)), then);
+    }
+
     /// Sends a camt.056.
     public void recall(SimGateway gateway, int payee, Consumer<Reach> then) {
         recall(gateway, payee, "C", then);
@@ -372,9 +445,20 @@ public final class BankSystems {
                 .formatted(consortium.roster().nameOfBank(bank));
     }
 
+    /// From its next process on.
+    public void setHorizon(SimGateway gateway, Duration horizon) {
+        horizons.put(gateway.name(), horizon);
+    }
+
     /// As a process does that starts, and finds that its bank has used messages.
     public void resume(SimGateway gateway) {
         call(gateway, life -> completedFuture(life.exchange()), _ -> {});
+    }
+
+    /// Of its running process.
+    public Mirror mirrorOf(SimGateway gateway) {
+        standBy(gateway);
+        return requireNonNull(lives.get(gateway.name())).mirror;
     }
 
     /// As one does whose bank has not: it only hears a knock.

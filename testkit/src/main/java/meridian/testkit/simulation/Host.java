@@ -128,6 +128,11 @@ public abstract class Host implements Named {
         machine.setClockError(error);
     }
 
+    /// See [Machine#setBusyTick].
+    public void setBusyTick(Duration tick) {
+        machine.setBusyTick(tick);
+    }
+
     /// See [Machine#setClockStep].
     public void setClockStep(Duration step) {
         note("has its clock stepped by " + step);

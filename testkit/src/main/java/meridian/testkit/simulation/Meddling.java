@@ -82,7 +82,8 @@ final class Meddling {
                 read.listedBank(),
                 read.formerBank(),
                 ELSEWHERE,
-                read.instruction());
+                read.instruction(),
+                read.leeway());
     }
 
     private void payACent(int from, int to, UUID id) {

@@ -20,7 +20,7 @@ import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.network.Interference;
 import org.jspecify.annotations.Nullable;
 
-/// Two banks offer payments to a third, often the same one at the same moment. Every system calls any of its bank's
+/// Some banks offer payments to another, often the same one at the same moment. Every system calls any of its bank's
 /// gateways, and the payee's answers each copy of an offer afresh, late or never. An [Agreement] checks all that they
 /// hear.
 public final class OfferTraffic {
@@ -35,6 +35,8 @@ public final class OfferTraffic {
     /// By index, as they were at the start.
     private final List<SimBank> banks;
 
+    private final List<Integer> payers;
+
     private final BankSystems systems;
     private final ReturnTraffic returns;
     private final Map<Offer, String> openAtPayer = new LinkedHashMap<>();
@@ -48,6 +50,12 @@ public final class OfferTraffic {
 
     /// Gives the payee a spare, and begins at once.
     public OfferTraffic(Consortium consortium, Dice dice) {
+        this(consortium, dice, List.of(0, Math.min(2, consortium.banks().size() - 1)));
+    }
+
+    /// The same from these banks, in ascending order.
+    public OfferTraffic(Consortium consortium, Dice dice, List<Integer> payers) {
+        this.payers = payers;
         this.consortium = consortium;
         this.dice = dice;
         banks = List.copyOf(consortium.banks());
@@ -121,7 +129,7 @@ public final class OfferTraffic {
         returns.payNext();
         var id = new UUID(dice.nextLong(), dice.nextLong());
         long amount = dice.chance(0.1) ? Long.MAX_VALUE : 1;
-        for (int payer : dice.some(dice.chance(0.4) ? 2 : 1, List.of(0, Math.min(2, banks.size() - 1)))) {
+        for (int payer : dice.some(dice.chance(0.4) ? payers.size() : 1, payers)) {
             var offer = new Offer(payer, id);
             made++;
             openAtPayer.put(offer, systems.pacs008(offer, PAYEE, amount));
@@ -146,7 +154,7 @@ public final class OfferTraffic {
         consortium.after(ROUND, this::repeatWhatIsOpen);
         openAtPayer.keySet().removeIf(offer -> !systems.isHonest(offer.payer()));
         if (!systems.isHonest(PAYEE)) openAtPayee.clear();
-        banks.stream().limit(3).map(SimBank::gateway).forEach(systems::resume);
+        banks.stream().limit(payers.getLast() + 1L).map(SimBank::gateway).forEach(systems::resume);
         returns.repeatWhatIsOpen(isFinishing);
         List.copyOf(openAtPayer.keySet()).forEach(this::send);
         for (Ticket ticket : List.copyOf(openAtPayee.values())) systems.ask(anyGateway(PAYEE), ticket, this::ended);

@@ -6,10 +6,15 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import meridian.client.table.Table;
 import meridian.client.table.TableChanges;
 import meridian.gateway.letter.Note;
 import meridian.gateway.letter.Ticket;
+import meridian.gateway.mirror.ChunkVault;
+import meridian.gateway.mirror.Mirror;
+import meridian.gateway.store.CreditFloor;
 import meridian.gateway.store.CreditRows;
 import meridian.gateway.store.Fate;
 import meridian.gateway.store.Fates;
@@ -20,7 +25,6 @@ import meridian.gateway.store.StoreUpkeep;
 import meridian.gateway.store.StoredSpool;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.port.Loop;
-import meridian.protocol.wire.Writer;
 
 /// The disk under a gateway's messages. It outlives a process. Its backup store is on the same disk, and so of no use.
 public final class SimSpool implements StoreUpkeep {
@@ -30,13 +34,20 @@ public final class SimSpool implements StoreUpkeep {
     private final KeptRows kept = new KeptRows(tables, OWNER);
     private int processes;
     private int runOut;
+    private int secondCredits;
     private int neighbour = -1;
     private long disk = Note.UNNAMED_DISK;
 
-    /// Every other process finds only the messages and the mark, since all else may be lost with any.
+    /// Every other process finds only the messages, the mark and the mirror's rows, since all else may be lost with
+    /// any.
     StoredSpool newProcess(Loop storeLoop) {
-        if (processes++ % 2 == 0) tables.lose(table -> !table.equals(Table.KEPT));
+        if (processes++ % 2 == 0) tables.lose(table -> !table.equals(Table.KEPT) && !table.equals(Table.MIRROR));
         return new StoredSpool(storeLoop, () -> tables, OWNER, this);
+    }
+
+    Mirror newMirror(Loop loop, LongSupplier random) {
+        return new Mirror(new Mirror.Footing(
+                loop, () -> tables, () -> true, OWNER, this, ChunkVault.NONE, loop::wallMillis, random));
     }
 
     /// Meanwhile it can neither write nor read a message.
@@ -62,8 +73,8 @@ public final class SimSpool implements StoreUpkeep {
     public void forgetCreditsOf(UUID id) {
         var rows = new CreditRows(tables);
         Fate paid = rows.fatesOf(List.of(id)).getFirst().getFirst();
-        var changes = new TableChanges()
-                .delete(Table.CREDITS, Ticket.writeId(new Writer(), id).toBytes());
+        var changes = new TableChanges();
+        rows.put(id, List.of(), changes);
         tables.write(CreditRows.doubt(paid.height(), true, changes));
         rows.remember(List.of(new Fate(
                 paid.payer(),
@@ -78,6 +89,23 @@ public final class SimSpool implements StoreUpkeep {
                 paid.index(),
                 Reference.NONE)));
         processes = 1;
+    }
+
+    /// What its store has forgotten.
+    public CreditFloor floor() {
+        return new CreditRows(tables).floor();
+    }
+
+    /// How many credits, names, rejections and parties it has.
+    public int rowsOfCredits() {
+        return Stream.of(Table.CREDITS, Table.NAMES, Table.UNPAID, Table.PARTIES)
+                .mapToInt(table -> tables.rowsOf(table).size())
+                .sum();
+    }
+
+    /// The next process finds the credits, or else only the messages and the mark.
+    public void keepsCredits(boolean keeps) {
+        processes = keeps ? 1 : 0;
     }
 
     /// How often the index of credits has been asked for an id.
@@ -109,6 +137,15 @@ public final class SimSpool implements StoreUpkeep {
 
     public int runOut() {
         return runOut;
+    }
+
+    public int secondCredits() {
+        return secondCredits;
+    }
+
+    @Override
+    public void creditedTwice() {
+        secondCredits++;
     }
 
     public void moveTo(long named) {

@@ -69,7 +69,8 @@ final class SimTables implements Tables {
     public void write(TableChanges changes) {
         if (changes.rows().isEmpty()) return;
         Table first = changes.rows().getFirst().table();
-        if (first.equals(Table.KEPT) ? failsKept : failsViews) throw failure();
+        boolean isKept = first.equals(Table.KEPT) || first.equals(Table.MIRROR);
+        if (isKept ? failsKept : failsViews) throw failure();
         for (TableChanges.Row row : changes.rows()) {
             if (row.value() == null) rowsOf(row.table()).remove(row.key());
             else rowsOf(row.table()).put(row.key(), row.value());
@@ -100,6 +101,11 @@ final class SimTables implements Tables {
     @Override
     public void drop(Table view) {
         tables.remove(view);
+    }
+
+    @Override
+    public void erase(Table table, byte[] from, byte[] until) {
+        rowsOf(table).subMap(from, until).clear();
     }
 
     private static void walk(

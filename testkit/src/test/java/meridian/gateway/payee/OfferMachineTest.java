@@ -33,6 +33,7 @@ class OfferMachineTest {
     private static final UUID ID = new UUID(0x4000, Long.MIN_VALUE);
     private static final AccountId LISTED = new AccountId(1, 7);
     private static final AccountId NAMED = new AccountId(1, 8);
+    private static final SignedVerdict.Sight SIGHT = new SignedVerdict.Sight(4, 9);
     private static final Genesis GENESIS = Simulation.withSeed(1)
             .cores(4)
             .standbys(0)
@@ -90,7 +91,7 @@ class OfferMachineTest {
                 new OfferEvent.Repeated(),
                 new OfferEvent.TooSoon(),
                 new OfferEvent.Woken(),
-                new OfferEvent.Cleared(),
+                new OfferEvent.Cleared(SIGHT),
                 new OfferEvent.Lapsed(),
                 new OfferEvent.Evicted(),
                 new OfferEvent.Judged("", null),
@@ -141,6 +142,7 @@ class OfferMachineTest {
             hasRejected |= !word.accepts() && verdict != null;
             if (!word.accepts()) continue;
             assertInstanceOf(OfferEvent.Cleared.class, event, where);
+            assertEquals(SIGHT, word.sight(), where);
             assertTrue(isChecked && run.wasAsked, where);
             assertFalse(knowsOfACopy || hasRejected, where);
             assertTrue(

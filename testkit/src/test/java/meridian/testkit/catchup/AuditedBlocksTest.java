@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import meridian.node.monitor.Alarm.Code;
+import meridian.protocol.agent.CurrentBranch;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
@@ -264,7 +265,10 @@ class AuditedBlocksTest {
     private StoredBlock withAFalseSignature(StoredBlock real) {
         var otherLedger = new SigningDomain(Hash.ZERO, consortium.domain().scheme());
         var batches = new ArrayList<>(real.block().batches());
-        batches.set(0, Batch.opening(otherLedger, watcher.identitySigner(), 0, Hash.ZERO, Hash.ZERO));
+        batches.set(
+                0,
+                Batch.opening(
+                        otherLedger, watcher.identitySigner(), 0, Hash.ZERO, Hash.ZERO, CurrentBranch.FOUNDING.id()));
         BlockHeader was = real.block().header();
         Block block =
                 Block.of(was.epoch(), was.view(), was.height(), was.parent(), was.timeMillis(), batches, List.of());

@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import meridian.node.platform.FileDisk;
 import meridian.node.platform.ThreadPlatform;
+import meridian.protocol.agent.CurrentBranch;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Peer;
@@ -146,7 +147,8 @@ class RealThreadsTest {
     private Batch batchAfter(ChainHead last) {
         SigningDomain domain = genesis.domain(SCHEME);
         Signer key = SCHEME.signer(requireNonNull(owners.get("core-1")).paymentSeed());
-        if (last.sequence() == 0) return Batch.opening(domain, key, 0, Hash.ZERO, Hash.ZERO);
+        if (last.sequence() == 0)
+            return Batch.opening(domain, key, 0, Hash.ZERO, Hash.ZERO, CurrentBranch.FOUNDING.id());
         var transfers = IntStream.rangeClosed(1, 100)
                 .mapToObj(i -> new Operation.Transfer(
                         new UUID(last.sequence(), i), new AccountId(0, i), new AccountId(i % 4, 1), 1))

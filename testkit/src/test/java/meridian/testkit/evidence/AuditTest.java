@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import meridian.protocol.agent.CurrentBranch;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
@@ -87,7 +88,8 @@ class AuditTest {
                 return bench.payer(1).sign(message);
             }
         };
-        store(bench.execute(List.of(Batch.opening(bench.domain(), impostor, 0, Hash.ZERO, Hash.ZERO))));
+        store(bench.execute(List.of(
+                Batch.opening(bench.domain(), impostor, 0, Hash.ZERO, Hash.ZERO, CurrentBranch.FOUNDING.id()))));
         assertThirdIsBad("not signed");
     }
 

@@ -22,8 +22,7 @@ final class Browser {
                 .anyMatch(folder -> Files.isExecutable(Path.of(folder, PROGRAM)));
     }
 
-    /// The document once the page's scripts have run for a while.
-    static String render(String url, Path profile) throws IOException, InterruptedException {
+    static ProcessBuilder command(Path profile, String... arguments) {
         var command = new ArrayList<>(List.of(
                 PROGRAM,
                 "--headless",
@@ -33,15 +32,17 @@ final class Browser {
                 "--disable-background-networking",
                 "--disable-component-update",
                 "--disable-sync",
-                "--user-data-dir=" + profile,
-                "--virtual-time-budget=2500",
-                "--dump-dom",
-                url));
+                "--user-data-dir=" + profile));
         if (System.getProperty("user.name").equals("root")) command.add("--no-sandbox"); // Or it will not start.
+        command.addAll(List.of(arguments));
+        return new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD);
+    }
+
+    /// The document once the page's scripts have run for a while.
+    static String render(String url, Path profile) throws IOException, InterruptedException {
         Path document = profile.resolve("document.html");
-        Process browser = new ProcessBuilder(command)
+        Process browser = command(profile, "--virtual-time-budget=2500", "--dump-dom", url)
                 .redirectOutput(document.toFile())
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         try {
             assertTrue(browser.waitFor(Duration.ofMinutes(2)), "the browser did not finish");

@@ -320,8 +320,8 @@ class ConsentApiTest extends FollowUpsOverHttp {
 
     @ParameterizedTest
     @CsvSource({
-        "2027-01-05T09:00:00.123456789012Z, RJCT TM01",
-        "2027-01-05T24:00:00Z, RJCT TM01",
+        "2026-01-05T09:00:00.123456789012Z, RJCT TM01",
+        "2026-01-05T24:00:00Z, RJCT TM01",
         "2027-01-05T09:00:00+0000, RJCT DT01",
         "yesterday, RJCT DT01"
     })

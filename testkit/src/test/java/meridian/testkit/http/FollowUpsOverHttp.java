@@ -101,8 +101,18 @@ abstract class FollowUpsOverHttp extends MessagesOverHttp {
         return answer.text();
     }
 
-    String send(String bank, String xml) throws Exception {
+    String sendOnce(String bank, String xml) throws Exception {
         return String.join(", ", statusesWithReasons(report(bank, xml)));
+    }
+
+    /// A pacs.009 is sent again while it is queued, since a call waits only briefly for that.
+    String send(String bank, String xml) throws Exception {
+        var heard = new String[] {""};
+        SmallLedger.await("an answer", () -> {
+            heard[0] = sendOnce(bank, xml);
+            return !xml.contains("<FICdtTrf>") || !heard[0].contains("PDNG queued");
+        });
+        return heard[0];
     }
 
     UUID pay(UUID id, String from, String to, String amount) throws Exception {

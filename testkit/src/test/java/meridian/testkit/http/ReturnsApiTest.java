@@ -126,7 +126,10 @@ class ReturnsApiTest extends FollowUpsOverHttp {
         assertEquals("ACSC", send("B02", tag("Envelope", flag + pacs004("M1", part("", id, "10")))));
         assertEquals("PDNG possible_duplicate", send("B02", tag("Envelope", flag + pacs004("M3", part("", id, "10")))));
         assertEquals("ACSC", send("B02", pacs004("M1", part("", id, "10"))));
-        assertEquals("ACSC", send("B02", pacs004("M4", part("", id, "10", tag("IntrBkSttlmDt", "2027-01-05")))));
+        String date = tag("IntrBkSttlmDt", "2027-01-05");
+        assertEquals(
+                "RJCT AM05", send("B02", pacs004("M4", part("", id, "10", date))), "a copy that has gained a date");
+        assertEquals("ACSC", send("B02", pacs004("M5", part("R", id, "10", date))));
         assertEquals("990.00", balance("B01-5"));
 
         var racing = new ArrayList<FutureTask<String>>();

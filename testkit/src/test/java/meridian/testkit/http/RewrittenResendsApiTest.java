@@ -14,8 +14,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -147,7 +145,6 @@ class RewrittenResendsApiTest extends FollowUpsOverHttp {
     }
 
     @Test
-    @KnownBug("one payment has paid twice")
     void norIsItPaidAgainIfItsTxIdNamesIt() throws Exception {
         String date = tag("IntrBkSttlmDt", "2027-01-05");
         String payment = withoutUetr(withBothNames(UUID.randomUUID(), "HIDDEN", 9, "1"))
@@ -157,8 +154,55 @@ class RewrittenResendsApiTest extends FollowUpsOverHttp {
         assertEquals("ACSC", sendUnasked("B03", payment.replace("<IntrBkSttlmDt/>", "")));
         String before = balance("B03-9");
 
-        var _ = sendUnasked("B03", payment);
-        String after = balance("B03-9");
-        ExpectedFailure.promise(() -> assertEquals(before, after, "one payment has paid twice"));
+        assertEquals("ACSC", sendUnasked("B03", payment));
+        assertEquals(before, balance("B03-9"), "one payment has paid twice");
+    }
+
+    /// Each copy comes in a message of its own.
+    @Test
+    void aReturnWithNoNameIsPaidOnceWhereverItsDateStands() throws Exception {
+        String date = tag("IntrBkSttlmDt", DAY);
+        List<List<String>> places = List.of(
+                List.of("", date),
+                List.of(date, ""),
+                List.of(date, "<IntrBkSttlmDt/>"),
+                List.of(date, tag("IntrBkSttlmDt", " ")),
+                List.of("<IntrBkSttlmDt/>", date),
+                List.of("", "<IntrBkSttlmDt/>"),
+                List.of("", ""));
+        for (List<String> first : places) {
+            UUID paid = pay(UUID.randomUUID(), "B01-7", "B02-7", "1");
+            assertEquals("ACSC", send("B02", returnWithDates(paid, first)));
+            for (List<String> copy : places)
+                assertEquals("RJCT AM05", send("B02", returnWithDates(paid, copy)), first + " and " + copy);
+        }
+    }
+
+    /// @param dates the header's and the transaction's
+    private static String returnWithDates(UUID paid, List<String> dates) {
+        return pacs004(UUID.randomUUID().toString().substring(0, 18), part("", paid, "0.1", dates.getLast()))
+                .replace("</GrpHdr>", dates.getFirst() + "</GrpHdr>");
+    }
+
+    @Test
+    void aReturnIsPaidOnceWhicheverElementIsEmptiedOrDropped() throws Exception {
+        for (String element :
+                List.of("RtrId", "CreDtTm", "IntrBkSttlmDt", "OrgnlGrpInf", "OrgnlMsgId", "OrgnlTxId", "OrgnlUETR")) {
+            for (String lost : List.of("", "<" + element + "/>", tag(element, " \n "))) {
+                for (boolean isWholeFirst : List.of(true, false)) {
+                    UUID paid = UUID.randomUUID();
+                    String name = paid.toString().substring(0, 18);
+                    assertEquals("ACSC", sendUnasked("B03", withBothNames(paid, name, 10, "1")));
+                    String quote = tag("OrgnlGrpInf", tag("OrgnlMsgId", "M")) + quote(paid) + byTxId(name);
+                    String whole = pacs004(name, part("R", quote, "0.25"));
+                    String copy = whole.replaceFirst("<%s>.*?</%1$s>".formatted(element), lost);
+                    var before = new BigDecimal(balance("B03-10"));
+                    for (String each : isWholeFirst ? List.of(whole, copy) : List.of(copy, whole)) {
+                        var _ = post("B02", "/v1/messages", each);
+                    }
+                    assertEquals(new BigDecimal("0.25"), new BigDecimal(balance("B03-10")).subtract(before), copy);
+                }
+            }
+        }
     }
 }

@@ -327,6 +327,7 @@ final class SmallLedger implements AutoCloseable {
         client.shutdownNow();
         try (var all = new Resources()) {
             running.values().forEach(all::add);
+            running.clear();
         }
     }
 }

@@ -6,11 +6,13 @@ import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.select;
 import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -69,6 +71,7 @@ class SpellingsApiTest extends FollowUpsOverHttp {
     @ParameterizedTest
     @EnumSource
     void aRespelledResendGetsTheFirstStatus(Way way) throws Exception {
+        var resentLater = new LinkedHashMap<String, Supplier<String>>();
         for (int number = 0; number < PAYMENTS; number++) {
             var id = new UUID(0x4000 + ((long) way.ordinal() << 32), Long.MIN_VALUE + number);
             Supplier<String> written = way == Way.RETURN ? someReturn(id) : somePayment(way, id);
@@ -78,14 +81,21 @@ class SpellingsApiTest extends FollowUpsOverHttp {
                 case BANK_TRANSFER -> payFirst(way, first, "B03-1", "B02-99");
                 case UNASKED, OFFERED, TRANSLATED -> payFirst(way, first, "B01-1", "B02-1");
             }
-            String paid = statusOf(way, first);
-            assertTrue(paid.startsWith("ACSC"), paid + " for " + first);
-            for (int resend = 0; resend < RESENDS; resend++) {
-                String copy = written.get();
-                String said = statusOf(way, copy);
-                if (showsSameness() || !said.startsWith("PDNG")) assertEquals(paid, said, first + " and then " + copy);
-                else assertTrue(said.contains(paid.substring("ACSC".length())), said + " must name " + paid);
-            }
+            // A busy machine must make all short seals soon after the switch, so only the last is resent at once.
+            if (showsSameness() || number == PAYMENTS - 1) resendInOtherSpellings(way, first, written);
+            else assertNull(resentLater.put(first, written));
+        }
+        for (var each : resentLater.entrySet()) resendInOtherSpellings(way, each.getKey(), each.getValue());
+    }
+
+    private void resendInOtherSpellings(Way way, String first, Supplier<String> written) throws Exception {
+        String paid = statusOf(way, first);
+        assertTrue(paid.startsWith("ACSC"), paid + " for " + first);
+        for (int resend = 0; resend < RESENDS; resend++) {
+            String copy = written.get();
+            String said = statusOf(way, copy);
+            if (showsSameness() || !said.startsWith("PDNG")) assertEquals(paid, said, first + " and then " + copy);
+            else assertTrue(said.contains(paid.substring("ACSC".length())), said + " must name " + paid);
         }
     }
 

@@ -2,7 +2,10 @@ package meridian.testkit.http;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.junit.jupiter.api.BeforeAll;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
 
 /// These seals have no check of their meaning, like all that earlier releases made.
 class SpellingsWithShortSealsApiTest extends SpellingsApiTest {
@@ -11,9 +14,18 @@ class SpellingsWithShortSealsApiTest extends SpellingsApiTest {
         return 3;
     }
 
-    @BeforeAll
-    void switchRules() throws Exception {
+    /// A short seal counts only for a minute after the switch, which all cases together can outlast.
+    @BeforeEach
+    void switchANewLedger(@TempDir Path dir) throws Exception {
+        stop();
+        start(dir);
+        giveTwoBanksADefaultAccount();
         ledger.switchRules();
+    }
+
+    @AfterEach
+    void stopBeforeItsFolderGoes() {
+        stop();
     }
 
     @Override

@@ -2,6 +2,7 @@ package meridian.testkit.http;
 
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
+import static meridian.testkit.iso.IsoDocuments.account;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.select;
 import static meridian.testkit.iso.IsoDocuments.transaction;
@@ -12,6 +13,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,8 +75,7 @@ class StatusRequestsApiTest extends FollowUpsOverHttp {
 
     @Test
     void aStatusRequestByTxIdNeverDeniesAPaymentThatHadAUetr() throws Exception {
-        String unfunded = withTxId(pacs009(randomUUID(), "B03-14"), "gained").replace(">8<", ">8000<");
-        assertEquals("RJCT AM04", send("B03", unfunded.replaceFirst("<UETR>.*</UETR>", "")));
+        assertEquals("RJCT AC03", send("B03", declinable(withTxId(pacs009(randomUUID(), "B03-14"), "gained"))));
         for (String name : List.of("once", "twice", "twice", "gained"))
             assertEquals("ACSC", send("B03", withTxId(pacs009(randomUUID(), "B03-14"), name)));
         ledger.stop(GATEWAY);
@@ -88,10 +90,17 @@ class StatusRequestsApiTest extends FollowUpsOverHttp {
                 send("B03", pacs028(byTxId("once"), byTxId("twice"), byTxId("gained"))));
     }
 
+    /// With no UETR and another amount, to an account that the ledger lacks.
+    private static String declinable(String pacs009) {
+        return withoutUetr(pacs009)
+                .replace(">8<", ">9<")
+                .replace("</Cdtr>", "</Cdtr>" + tag("CdtrAcct", tag("Id", account("B02-404"))));
+    }
+
     @Test
     void aGatewayThatDidNotSendItKnowsThatARejectedTxIdWasPaidUnderAUetr() throws Exception {
         String sent = withTxId(pacs009(randomUUID(), "B03-17"), "T17");
-        assertEquals("RJCT AM04", send("B03", sent.replace(">8<", ">8000<").replaceFirst("<UETR>.*</UETR>", "")));
+        assertEquals("RJCT AC03", send("B03", declinable(sent)));
         assertEquals("ACSC", send("B03", sent));
         wipeTheGateway();
         assertEquals("PDNG ambiguous_original", send("B03", pacs028(byTxId("T17"))));
@@ -226,6 +235,22 @@ class StatusRequestsApiTest extends FollowUpsOverHttp {
 
         assertEquals(List.of("RJCT", "AM05", "paid_under_another_id"), outcomeOf(ticket));
         assertEquals("1008.00", balance("B02-28"));
+    }
+
+    @Test
+    @KnownBug("it may be refunded")
+    void soDoesOneThatItsGatewayHasForgotten() throws Exception {
+        UUID id = randomUUID();
+        String original = withBothNames(id, "T31", 31, "8").replace(">M<", ">M31<");
+        ledger.awaitServing(GATEWAY);
+        var _ = ledger.asBank("B03", "/v1/messages?timeout_ms=1", original);
+        String ticket = fields(next("B02", "pacs.008", id), "ticket").getFirst();
+        wipeTheGateway();
+        assertEquals("ACSC", sendUnasked("B03", withoutUetr(original)));
+
+        List<String> outcome = outcomeOf(ticket);
+        assertEquals("1008.00", balance("B02-31"));
+        ExpectedFailure.promise(() -> assertEquals("AM05", outcome.get(1), "it may be refunded"));
     }
 
     @Test

@@ -12,7 +12,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.genesis.FifthRules;
-import meridian.protocol.genesis.Genesis;
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.OperationsBuilder;
@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PackedBlocksTest {
     @ParameterizedTest
-    @ValueSource(ints = {1, Genesis.LATEST_RULES, FifthRules.VERSION})
+    @ValueSource(ints = {1, FourthRules.VERSION, FifthRules.VERSION})
     void everyKindOfBlockIsPackedAndComesBackByteForByte(int rules) {
         var busy = new BusyLedger(rules, 5).run(150);
         Workbench bench = busy.bench;

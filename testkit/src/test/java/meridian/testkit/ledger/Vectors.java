@@ -91,7 +91,7 @@ final class Vectors {
         Restart restart = vectors.bench.restart();
         List<Approval> five = restart.approvals().subList(0, 5);
         vectors.handovers.addAll(new Restart(restart.order(), restart.banks(), five).handovers());
-        vectors.run("after-restart", 0, new Operation.Transfer(vectors.id(), ALICE, BOB, 1));
+        vectors.payAfterARestart();
         vectors.forgeRestart(
                 "restart-by-participants",
                 restart,
@@ -115,7 +115,7 @@ final class Vectors {
                 restart.order(), new ProvenRoster(roster, banks.recordsHash(), banks.state(), unsigned), approvals);
         Roster founders = banks.roster();
         vectors.handovers.addAll(under.apply(founders).handovers());
-        vectors.run("after-restart", 0, new Operation.Transfer(vectors.id(), ALICE, BOB, 1));
+        vectors.payAfterARestart();
         vectors.forgeRestart("restart-countersignature-first", under.apply(founders), approvals.reversed());
         Roster alone = founders;
         for (Bank other : founders.banks().subList(1, 7)) alone = alone.with(other.withStanding(true, false));
@@ -302,10 +302,16 @@ final class Vectors {
                 whole.signatures().subList(1, whole.signatures().size()));
     }
 
+    /// A restart closes every bank's chain.
+    private void payAfterARestart() {
+        bench.execute(List.of(bench.opening(0)));
+        run("after-restart", 0, new Operation.Transfer(id(), ALICE, BOB, 1));
+    }
+
     private void restart() {
         Restart restart = bench.restart();
         handovers.addAll(restart.handovers());
-        run("after-restart", 0, new Operation.Transfer(id(), ALICE, BOB, 1));
+        payAfterARestart();
         List<Approval> all = restart.approvals();
         forgeRestart("restart-by-too-few", restart, all.subList(0, 5));
         forgeRestart("restart-repeated-bank", restart, Collections.nCopies(all.size(), all.getFirst()));
@@ -319,6 +325,7 @@ final class Vectors {
         Certificate<Commit> tip = bench.certify(blocks.getLast().commit());
         AccountProof balance = bench.ledger().proveAccount(BOB);
         handovers.addAll(bench.restart(OptionalLong.of(shared.height())).handovers());
+        bench.execute(List.of(bench.opening(0)));
 
         keepUnder("valid/fork-below-it", shared, bench.certify(shared.commit()), blocks);
         keepUnder("valid/fork-below-it-through-history", shared, tip, blocks);

@@ -94,11 +94,14 @@ class ConsortiumTest {
         run("Alder", "enact", proposal);
         join("Ash");
         assertFalse(Files.exists(root.resolve("Ash/opening.balances")), "a participant keeps the others' balances");
-        run(
-                "Yew",
-                "genesis join",
-                "--genesis=" + root.resolve("Alder/genesis.json"),
-                "--roster=" + root.resolve("roster.json"));
+        Object[] files = {"--genesis=" + root.resolve("Alder/genesis.json"), "--roster=" + root.resolve("roster.json")};
+        assertEquals(1, exitCode("Yew", "genesis join --settlement-account Ash-7", files));
+        run("Yew", "genesis join --settlement-account Yew-7", files);
+        assertEquals(
+                "[\"Yew-7\"]",
+                Json.parse(Files.readAllBytes(root.resolve("Yew/gateway-Yew/settings.json")))
+                        .path("default_accounts")
+                        .toString());
 
         rotateByFileAfterARevocation();
         run("Ash", "account open Ash-1");

@@ -20,6 +20,7 @@ import java.util.function.UnaryOperator;
 import meridian.client.ClientSettings;
 import meridian.client.host.GatewayConfig;
 import meridian.client.host.GatewayHost;
+import meridian.client.host.HostedGateway;
 import meridian.gateway.iso.Drafts;
 import meridian.gateway.iso.IsoSettings;
 import meridian.gateway.letter.SignedVerdict;
@@ -128,6 +129,11 @@ abstract class EmbeddedBanks {
     }
 
     private static Messages open(int bank, String name) throws Exception {
+        Path key = dir.resolve("cluster/banks/" + name + "/payment.key");
+        return Messages.open(gatewayOf(bank, name), key, dir.resolve("directory.csv"), IsoSettings.DEFAULT);
+    }
+
+    static HostedGateway gatewayOf(int bank, String name) throws Exception {
         Path keys = dir.resolve("cluster/banks/" + name);
         var config = new GatewayConfig(
                 cluster.files().genesis(),
@@ -136,7 +142,6 @@ abstract class EmbeddedBanks {
                 KeyFile.read(keys.resolve("gateway.key")),
                 dir.resolve(name),
                 ClientSettings.DEFAULT.withSpare(true));
-        return Messages.open(
-                host.open(config), keys.resolve("payment.key"), dir.resolve("directory.csv"), IsoSettings.DEFAULT);
+        return host.open(config);
     }
 }

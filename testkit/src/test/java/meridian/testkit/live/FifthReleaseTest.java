@@ -8,10 +8,12 @@ import static meridian.testkit.live.FourthReleaseTest.assertExchangesStand;
 import static meridian.testkit.live.FourthReleaseTest.assertProofsOfPaymentsPass;
 import static meridian.testkit.live.FourthReleaseTest.assertWaitingMessagesArrive;
 import static meridian.testkit.live.FourthReleaseTest.writeEveryKindOfFile;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.nio.channels.FileChannel;
 import java.util.Set;
 import meridian.cli.cluster.Cluster;
+import meridian.protocol.genesis.FifthRules;
 import meridian.testkit.formats.FileKinds;
 import meridian.testkit.formats.Gated;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,14 @@ class FifthReleaseTest extends RecordedRelease {
         Set<String> kinds = FileKinds.under(dir);
         kinds.removeAll(released);
         Gated.assertListed(kinds);
+        assertFalse(kinds.toString().contains(FifthRules.FOLDER_MARK), "a folder was marked before the switch");
+
+        try (var turns = FileChannel.open(PORTS_LOCK, CREATE, WRITE);
+                var _ = turns.lock();
+                var live = LiveCluster.reopen(cluster.dir())) {
+            assertGoesOnAfterTheSwitch(live);
+            assertExchangesStand(live, dir);
+        }
         assertNothingWasRepaired(cluster);
     }
 

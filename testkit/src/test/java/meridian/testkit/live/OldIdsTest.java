@@ -35,17 +35,19 @@ import meridian.gateway.sdk.Messages;
 import meridian.gateway.sdk.Sent;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.genesis.FourthRules;
+import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.Receipt;
 import meridian.transport.process.KeyFile;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /// No id that an earlier release used pays again by any route, before the switch of the rules or after it, and
 /// whichever build made the gateway's index. `scripts/make-killed-fixture` recorded the archives.
-class OldIdsTest {
+/// The subclasses share the releases out, so that they can run side by side.
+abstract class OldIdsTest {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
     /// As many were under way when the release was killed, and some that it had answered.
@@ -55,13 +57,7 @@ class OldIdsTest {
     Path dir;
 
     @ParameterizedTest
-    @CsvSource({
-        "1.0.0-messages, 100020.83",
-        "2.0.0-messages, 100020.83",
-        "3.0.0, 100018.58",
-        "4.0.0, 100010.62",
-        "5.0.0, 100010.62"
-    })
+    @MethodSource("releases")
     void nothingPaysAgain(String release, String payeesBalance) throws Exception {
         Cluster cluster = unpack(Path.of("src/test/fixtures", release + "-killed.zip"), dir);
         for (String proof : List.of("receipt.json", "balance.json"))
@@ -73,15 +69,13 @@ class OldIdsTest {
             // Messages between banks came with the register of agents.
             boolean hasExchanges = Files.exists(dir.resolve("exchanges"));
             if (hasExchanges) FourthReleaseTest.assertWaitingMessagesArrive(live);
-            // A ledger that 5.0.0 founded has the newest rules from its start.
-            if (!release.equals("5.0.0")) {
-                resendByEveryRoute(live, payeesBalance, false);
-                wipeTheGateway(live);
-                resendByEveryRoute(live, payeesBalance, false);
+            boolean takesMessages = FourthRules.holdUnder(live.files().genesis().rulesVersion());
+            resendByEveryRoute(live, payeesBalance, takesMessages);
+            wipeTheGateway(live);
+            resendByEveryRoute(live, payeesBalance, takesMessages);
 
-                live.run("propose rules " + FourthRules.VERSION + " --in 2s --enact")
-                        .succeeded();
-            }
+            live.run("propose rules " + Genesis.LATEST_RULES + " --in 2s --enact")
+                    .succeeded();
             if (hasExchanges) FourthReleaseTest.assertExchangesStand(live, dir);
             else live.run("propose agents --enact").succeeded();
             resendByEveryRoute(live, payeesBalance, true);
@@ -100,14 +94,14 @@ class OldIdsTest {
         live.run("up").succeeded();
     }
 
-    private void resendByEveryRoute(LiveCluster live, String payeesBalance, boolean hasSwitched) throws Exception {
+    private void resendByEveryRoute(LiveCluster live, String payeesBalance, boolean takesMessages) throws Exception {
         assertEveryAnswerStands(live, dir);
         String payersBalance = live.balance("B01-1");
         try (var host = new GatewayHost()) {
             HostedGateway program = openSpare(host, live, 0);
             resendTransfers(live, program);
             for (RecordedMessage message : RecordedMessage.allIn(dir)) resendAsJson(live, message);
-            if (hasSwitched) {
+            if (takesMessages) {
                 resendMessages(live, "/v1/pacs.008");
                 offerAgain(live, messagesOf(program), messagesOf(openSpare(host, live, 3)));
             } else {

@@ -15,7 +15,9 @@ import java.util.UUID;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import meridian.cli.cluster.Cluster;
+import meridian.protocol.genesis.FifthRules;
 import meridian.protocol.genesis.FourthRules;
+import meridian.protocol.genesis.Genesis;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,8 +53,9 @@ abstract class RecordedRelease {
     }
 
     void assertGoesOnAfterTheSwitch(LiveCluster live) throws Exception {
-        live.run("propose rules " + FourthRules.VERSION + " --in 2s --enact").succeeded();
-        assertTrue(Files.exists(live.files().dir().resolve("core-1/data").resolve(FourthRules.FOLDER_MARK)));
+        live.run("propose rules " + Genesis.LATEST_RULES + " --in 2s --enact").succeeded();
+        for (String mark : List.of(FourthRules.FOLDER_MARK, FifthRules.FOLDER_MARK))
+            assertTrue(Files.exists(live.files().dir().resolve("core-1/data").resolve(mark)), mark);
         assertNothingPaysAgain(live);
         assertNoAlteredCopyPays(live);
         assertEquals("applied", pay(live, PAID).text("status"));

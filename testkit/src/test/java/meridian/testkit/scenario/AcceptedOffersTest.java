@@ -26,8 +26,8 @@ import org.junit.jupiter.api.Test;
 
 /// An offer that is accepted in time is paid, at once if the ledger serves.
 class AcceptedOffersTest {
-    private final Correspondents banks = new Correspondents();
-    private final Consortium consortium = banks.consortium;
+    private Correspondents banks = new Correspondents();
+    private Consortium consortium = banks.consortium;
 
     @Test
     void anAcceptedOfferOutlivesAShortOutage() {
@@ -59,6 +59,18 @@ class AcceptedOffersTest {
     @Test
     @KnownBug("the acceptance was taken and never sent")
     void oneThatItTakesAsItsDiskBeginsToHangIsPaid() {
+        boolean isPaid = isPaidAsTheDiskBeginsToHang(4);
+        ExpectedFailure.promise(() -> assertTrue(isPaid, "the acceptance was taken and never sent"));
+    }
+
+    @Test
+    void underVersionFiveItIs() {
+        assertTrue(isPaidAsTheDiskBeginsToHang(5));
+    }
+
+    private boolean isPaidAsTheDiskBeginsToHang(int rules) {
+        banks = new Correspondents(rules);
+        consortium = banks.consortium;
         SimGateway payee = warmPayee();
         var _ = banks.peek(consortium.bank(PAYEE).addSpare());
         consortium.runFor(ofSeconds(4));
@@ -68,8 +80,7 @@ class AcceptedOffersTest {
         banks.systems.judge(payee, ticket, "");
         consortium.runFor(ofSeconds(10));
 
-        boolean isPaid = banks.systems.agreement().isPaid(Correspondents.offerOf(5));
-        ExpectedFailure.promise(() -> assertTrue(isPaid, "the acceptance was taken and never sent"));
+        return banks.systems.agreement().isPaid(Correspondents.offerOf(5));
     }
 
     @Test

@@ -371,8 +371,12 @@ class AskThenPayTest {
         consortium.runFor(Duration.ofMillis(1500));
         slow.end();
 
-        assertEquals(Verdict.PAID, sendAndWait(payer, offer, message));
-        assertEquals(Verdict.rejected("AM05", "rejected_by_payee"), sendAndWait(other, twin, copy));
+        // A reservation keeps the first one's place. Without one, the transfer that is ordered first pays.
+        assertEquals(
+                consortium.chain().membership().hasFifthRules()
+                        ? List.of(Verdict.rejected("AM05", "already_credited"), Verdict.PAID)
+                        : List.of(Verdict.PAID, Verdict.rejected("AM05", "rejected_by_payee")),
+                List.of(sendAndWait(payer, offer, message), sendAndWait(other, twin, copy)));
     }
 
     @ParameterizedTest

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -32,6 +33,8 @@ import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.operation.SealNames;
 import meridian.protocol.roster.Roster;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.TravellingMessages;
@@ -210,6 +213,26 @@ class CopiesTest {
         run.payAsTheFourthReleaseDid(Run.plain(false, Field.GIVEN, Field.ABSENT, Spelling.BIC), names);
         var _ = run.send(run.xml(Run.plain(true, Field.GIVEN, Field.GIVEN, Spelling.BIC), names));
         assertEquals(1, run.payeesBalance() - run.before);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 0, false", "31, 0, true", "0, 2, true", "0, 300, false"})
+    void aCopyThatHasLostTheDateOfWhatTheFifthReleasePaidIsHeld(int datedAgo, int stampedAgo, boolean hadUetr) {
+        var run = new Run(4);
+        String copy = run.undatedCopyOfTheFifthRelease(datedAgo, stampedAgo, hadUetr);
+
+        assertTrue(run.send(copy).contains("possible_duplicate"));
+        assertEquals(1, run.payeesBalance() - run.before);
+        assertTrue(run.send(copy.replace("<InstrId>", "<InstrId>NOTACOPY")).contains("ACSC"));
+    }
+
+    @Test
+    @KnownBug("expected: <1> but was: <2>")
+    void soIsOneWhoseOriginalWasDatedOverAMonthBeforeItsStamp() {
+        var run = new Run(4);
+        var _ = run.send(run.undatedCopyOfTheFifthRelease(32, 0, false));
+
+        ExpectedFailure.promise(() -> assertEquals(1, run.payeesBalance() - run.before));
     }
 
     @Test
@@ -429,6 +452,16 @@ class CopiesTest {
             var dayBefore = new Names(new UUID(7, 1), "T_1", "SPARDEFF", "M_1", "I_1", 1, 1);
             var _ = send(xml(plain(false, Field.ABSENT, Field.GIVEN, Spelling.BIC), dayBefore));
             assertEquals(1, payeesBalance() - before);
+        }
+
+        /// That release left the names which this one does for a transaction that is stamped on its date.
+        private String undatedCopyOfTheFifthRelease(int datedAgo, int stampedAgo, boolean hadUetr) {
+            var names = new Names(new UUID(7, 1), "T_1", "SPARDEFF", "M_1", "I_1", datedAgo, 1);
+            var original = new Written(plain(hadUetr, Field.GIVEN, Field.GIVEN, Spelling.BIC), names);
+            assertTrue(send(xml(List.of(original), now().minus(Duration.ofDays(datedAgo))))
+                    .contains("ACSC"));
+            var copy = new Form(false, Field.GIVEN, Field.GIVEN, Spelling.BIC, false, false, false, " ", "08");
+            return xml(List.of(new Written(copy, names)), now().minus(Duration.ofDays(stampedAgo)));
         }
 
         /// Its seal had a name only for a `TxId` beside a UETR.

@@ -18,12 +18,14 @@ import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.Urge;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.Message;
+import meridian.protocol.roster.Roster;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Censor;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.adversary.Withholder;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Traffic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +60,28 @@ class DarkSiteTest {
 
         assertTrue(national.giant.ordered() > 100, "the load was not ordered");
         assertEquals(viewChanges, consortium.view() - view);
+        Duration longest = longestWait(national, traffic, until);
+        assertTrue(longest.toMillis() < 300, () -> "a transfer waited " + longest);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(ints = {1, 2, 3})
+    void withManyBanksBlocksAreFewerAndItCostsNoMore(int seed) {
+        var national =
+                new NationalLoad(SIDE_BY_SIDE, "", Simulation.withSeed(seed).bystanders(Roster.FEW_BANKS));
+        Consortium consortium = national.consortium;
+        Traffic traffic = load(national, 100);
+        long view = consortium.view();
+        long height = consortium.height();
+        consortium.runFor(ofMillis(500));
+        long blocks = consortium.height() - height;
+        assertTrue(blocks < 55, () -> blocks + " blocks in half a second");
+
+        national.darken(national.siteOf(consortium.leader().name()));
+        Duration until = consortium.now().plusMillis(400);
+        consortium.runFor(ofMillis(700));
+
+        assertEquals(1, consortium.view() - view);
         Duration longest = longestWait(national, traffic, until);
         assertTrue(longest.toMillis() < 300, () -> "a transfer waited " + longest);
     }

@@ -100,6 +100,29 @@ class EarlyHeightsTest extends ReadsAtTwoGateways {
     }
 
     @Test
+    @KnownBug("nothing was proven")
+    void norDoTheLedgersFacts() {
+        var facts = writer.core().withOwnFloor().facts(answerEarlyAndLoseTheCommits(), ofSeconds(5));
+        ExpectedFailure.promise(() -> requireProven(facts));
+    }
+
+    @Test
+    @KnownBug("nothing was proven")
+    void aStandbyThatStartsWithNoMemberUpServesTheHeightThatItHas() {
+        long height = send(writer, transfer()).height();
+        consortium.runFor(ofSeconds(1));
+        consortium.members().forEach(Host::kill);
+        consortium.runFor(ofSeconds(3));
+        requireProven(writer.balance(alice.id(), height, true));
+
+        followers().forEach(Host::restart);
+        consortium.runFor(ofSeconds(3));
+        var balance = writer.balance(alice.id(), height, true);
+
+        ExpectedFailure.promise(() -> requireProven(balance));
+    }
+
+    @Test
     void aSpareProvesABalanceAtAnEarlyAnswersHeightWithoutAQuorum() {
         requireProven(spare.balance(alice.id(), answerEarlyAndLoseTheCommits(), true));
     }

@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 import meridian.client.ClientSettings;
 import meridian.protocol.operation.Operation;
 import meridian.replica.follower.FollowerSettings;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimBank;
@@ -41,10 +43,36 @@ class KnownCapacityTest {
         restartAMemberUnder(60);
     }
 
+    @Test
+    @KnownBug("it has fallen further behind")
+    void itGainsWhileThatLoadLasts() {
+        Consortium consortium = withSlowCatchingUp();
+        SimNode member = consortium.members().getLast();
+        payForEver(consortium, () -> 4000);
+        member.kill();
+        consortium.runFor(ofSeconds(3));
+        member.start();
+        consortium.runFor(ofSeconds(1));
+        long gap = consortium.height() - member.height();
+
+        consortium.runFor(ofSeconds(2));
+
+        long later = consortium.height() - member.height();
+        assertTrue(member.isUp());
+        ExpectedFailure.promise(() -> assertTrue(later <= Math.max(gap, 2), "it has fallen further behind"));
+    }
+
     /// For their first five seconds, cold members take ten times as long.
     @Test
     void whatColdMembersCauseToBeRefusedIsNotPaidAndPaysOnceWhenTheyAreWarm() {
         assertTrue(refusalsWhileMembersStartWith(0.1) > 0, "nothing was refused");
+    }
+
+    @Test
+    @KnownBug("transfers refused")
+    void coldMembersCauseNoRefusalsOfWhatFitsTheQueue() {
+        long refusals = refusalsWhileMembersStartWith(0.1);
+        ExpectedFailure.promise(() -> assertEquals(0, refusals, "transfers refused"));
     }
 
     @Test
@@ -136,12 +164,16 @@ class KnownCapacityTest {
         consortium.members().forEach(member -> member.limitCores(cores, costs));
     }
 
-    private static void restartAMemberUnder(int perSecond) {
-        Consortium consortium = Simulation.withSeed(1)
+    private static Consortium withSlowCatchingUp() {
+        return Simulation.withSeed(1)
                 .cores(4)
                 .banks(2)
                 .tuned(tuning -> tuning.with(withBulkPace(tuning.follower(), 100 << 10)))
                 .start();
+    }
+
+    private static void restartAMemberUnder(int perSecond) {
+        Consortium consortium = withSlowCatchingUp();
         SimNode member = consortium.members().getLast();
         Duration easesAt = consortium.now().plusSeconds(10);
         payForEver(consortium, () -> consortium.now().compareTo(easesAt) < 0 ? perSecond : 60);

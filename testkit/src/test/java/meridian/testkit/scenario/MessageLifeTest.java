@@ -126,12 +126,31 @@ class MessageLifeTest {
     }
 
     @Test
-    void aMessageRunsOutAtBothBanksOnceLedgerTimeAndTheirOwnSaySevenDays() {
+    void aMessageThatComesAgainAsItsReceiverStartsRunsOutAsSoon() {
         banks.systems.resume(payee);
         assertEquals(Reach.IN_INBOX, banks.recall(PAYEE));
         for (int days : List.of(6, 8)) {
             passDaysAtTheNodes(days);
             for (SimGateway each : List.of(payer, payee)) {
+                each.setClockError(ofDays(days));
+                banks.restart(each);
+                assertEquals(1, each.spool().size());
+            }
+            consortium.runFor(ofMinutes(7));
+        }
+
+        assertEquals(1, payer.spool().runOut());
+        assertEquals(1, payee.spool().runOut(), "it is still kept");
+    }
+
+    @Test
+    void aMessageRunsOutAtBothBanksOnceLedgerTimeAndTheirOwnSaySevenDays() {
+        banks.systems.resume(payee);
+        assertEquals(Reach.IN_INBOX, banks.recall(PAYEE));
+        for (int days : List.of(6, 8)) {
+            passDaysAtTheNodes(days);
+            payer.kill();
+            for (SimGateway each : List.of(payee, payer)) {
                 each.setClockError(ofDays(days));
                 banks.restart(each);
                 assertEquals(1, each.spool().size());

@@ -49,6 +49,7 @@ class MessageSeedsTest {
     private static final int PAYER = 5;
     private static final int RECEIVER = 6;
     private static final int ROUNDS = 40;
+    private static final int NEVER = -1;
     private static final Duration ROUND = ofSeconds(3);
 
     static LongStream seeds() {
@@ -58,7 +59,15 @@ class MessageSeedsTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void everyMessageIsAcknowledgedInTheEndAndNoneIsCalledDeliveredSooner(long seed) {
-        new Run(seed).play();
+        new Run(seed, 4).play(NEVER);
+    }
+
+    /// Half of these ledgers are founded on it, and the rest switch to it before or after their ceremony.
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void alsoUnderVersionFive(long seed) {
+        if (seed % 2 == 0) new Run(seed, 5).play(NEVER);
+        else new Run(seed, 4).play(new Dice(seed).nextInt(ROUNDS));
     }
 
     private static final class Run {
@@ -74,8 +83,9 @@ class MessageSeedsTest {
         boolean stores;
         boolean isClosing;
 
-        Run(long seed) {
+        Run(long seed, int rules) {
             consortium = Simulation.withSeed(seed)
+                    .rules(rules)
                     .cores(4)
                     .standbys(1)
                     .watchers(0)
@@ -96,7 +106,7 @@ class MessageSeedsTest {
             }
         }
 
-        void play() {
+        void play(int switching) {
             int ceremony = dice.nextInt(ROUNDS);
             int lostDisk = dice.nextInt(ROUNDS);
             int storesFrom = dice.nextBoolean() ? ROUNDS : dice.nextInt(ROUNDS);
@@ -107,6 +117,7 @@ class MessageSeedsTest {
                 if (dice.chance(0.1)) restart(anyGateway(), false);
                 if (dice.chance(0.1)) jump(anyGateway());
                 if (round == lostDisk) restart(anyGateway(), true);
+                if (round == switching) Plots.switchRules(consortium, 5);
                 if (round == ceremony) holdCeremony();
                 work();
             }

@@ -45,9 +45,18 @@ final class NationalLoad {
 
     /// @param distancePercent stretches or shrinks every delay
     NationalLoad(String siteByMember, int distancePercent) {
+        this(siteByMember, "", distancePercent, Simulation.withSeed(1));
+    }
+
+    NationalLoad(String siteByMember, String siteByStandby, Simulation settings) {
+        this(siteByMember, siteByStandby, 100, settings);
+    }
+
+    private NationalLoad(String siteByMember, String siteByStandby, int distancePercent, Simulation settings) {
+        for (int i = 0; i < siteByStandby.length(); i++) sites.put("standby-" + (i + 1), siteByStandby.charAt(i) - 'a');
         for (int i = 0; i < siteByMember.length(); i++) sites.put("core-" + (i + 1), siteByMember.charAt(i) - 'a');
-        consortium = Simulation.withSeed(1)
-                .cores(siteByMember.length())
+        consortium = settings.cores(siteByMember.length())
+                .standbys(siteByStandby.length())
                 .banks(SITES + 2)
                 .located(node -> new Location("site-" + siteOf(node)))
                 .found();

@@ -74,7 +74,7 @@ final class Plots {
     static void switchRules(Consortium consortium, int rules) {
         long epoch = consortium.committee().epoch();
         var change = new Change.SwitchRules(rules, consortium.height() + 10);
-        enact(consortium, consortium.node("core-1"), change, consortium.roster().banks());
+        enact(consortium, consortium.node("core-1"), change, consortium.roster().governors());
         consortium.await("the switch", () -> consortium.committee().epoch() > epoch);
         consortium.runFor(Duration.ofSeconds(1));
     }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -20,6 +21,8 @@ import meridian.protocol.message.PostMessage.Carry;
 import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Role;
 import meridian.protocol.wire.Bytes;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimNode;
@@ -158,6 +161,35 @@ class PostTest {
             consortium.runFor(Duration.ofMillis(100));
         }
         assertEquals(Set.of("gateway", "standby"), carriers);
+    }
+
+    @Test
+    void strainedMembersRelayIfTheLedgerHasNoStandby() {
+        assertTrue(strainedMembersRelay(0));
+    }
+
+    @Test
+    @KnownBug("the letter waits")
+    void andIfAllItsStandbysAreDown() {
+        boolean isRelayed = strainedMembersRelay(1);
+        ExpectedFailure.promise(() -> assertTrue(isRelayed, "the letter waits"));
+    }
+
+    private boolean strainedMembersRelay(int standbys) {
+        var consortium = small(standbys).start();
+        Clerk payer = clerk(consortium, 0);
+        Clerk payee = clerk(consortium, 1);
+        payer.send(1, "first");
+        consortium.await("a line", () -> !payee.heard.isEmpty());
+        consortium.nodes(Role.STANDBY).forEach(SimNode::kill);
+
+        for (int turn = 0; turn < 10; turn++) {
+            if (turn == 5) payer.send(1, SECRET);
+            consortium.members().forEach(member -> member.holdUp("ordering", Duration.ofMillis(400)));
+            consortium.runFor(Duration.ofMillis(500));
+        }
+
+        return payee.heard.contains("0: " + SECRET);
     }
 
     /// Members carry nothing while they are strained, which a process that starts beside them can cause.

@@ -76,6 +76,18 @@ class ResizeTest {
         consortium.await("the alarm ends", () -> member.report().alarm().isEmpty());
     }
 
+    /// Six sound nodes of seven leave a quorum even if the old committee's liar falls silent.
+    @Test
+    @KnownBug("the order still waits")
+    void anOrderNeedNotWaitForANewcomerThatTheQuorumCanSpare() {
+        var consortium = Simulation.withSeed(2).standbys(3).start();
+        consortium.nodes(Role.STANDBY).getLast().kill();
+
+        assertGoesOnWith(consortium, 7);
+
+        promise(() -> assertEquals(7, consortium.committee().size(), "the order still waits"));
+    }
+
     @Test
     void aCheatInANewSeatIsConvictedAndReplaced() {
         var consortium = Simulation.withSeed(3).standbys(4).watchers(1).start();

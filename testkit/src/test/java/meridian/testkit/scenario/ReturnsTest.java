@@ -43,12 +43,23 @@ class ReturnsTest {
     private static final Duration LONG = Duration.ofSeconds(25);
     private static final Verdict TOO_MUCH = Verdict.rejected("AM09", "above_original");
 
-    private final Consortium consortium =
-            Simulation.withSeed(1).cores(4).standbys(2).watchers(0).banks(6).start();
-    private final BankSystems systems = new BankSystems(consortium, consortium.newDice());
-    private final SimGateway payer = consortium.bank(0).gateway();
-    private final SimGateway payee = consortium.bank(PAYEE).gateway();
-    private final SimGateway spare = consortium.bank(PAYEE).addSpare();
+    private Consortium consortium;
+    private BankSystems systems;
+    private SimGateway payer;
+    private SimGateway payee;
+    private SimGateway spare;
+
+    ReturnsTest() {
+        found(Simulation.withSeed(1));
+    }
+
+    private void found(Simulation ledger) {
+        consortium = ledger.cores(4).standbys(2).watchers(0).banks(6).start();
+        systems = new BankSystems(consortium, consortium.newDice());
+        payer = consortium.bank(0).gateway();
+        payee = consortium.bank(PAYEE).gateway();
+        spare = consortium.bank(PAYEE).addSpare();
+    }
 
     private <T> T await(Consumer<Consumer<T>> call) {
         var results = new ArrayList<T>();
@@ -111,6 +122,22 @@ class ReturnsTest {
         assertEquals(
                 List.of(4, 2),
                 List.of(Collections.frequency(verdicts, Verdict.PAID), Collections.frequency(verdicts, TOO_MUCH)));
+    }
+
+    @Test
+    void aResendThatDoesNotWaitHearsTheFinalStatusAtEitherGateway() {
+        Offer original = paidTen();
+        for (SimGateway at : List.of(payee, spare)) {
+            var verdicts = new ArrayList<Verdict>();
+            for (Part part : List.of(new Part(PAYEE, original, "R1", 6), new Part(PAYEE, original, "R2", 6))) {
+                for (int round = 0; round < 2; round++) {
+                    var _ = systems.giveBack(at, part, Duration.ZERO, verdicts::add);
+                    consortium.runFor(Duration.ofSeconds(3));
+                }
+            }
+            Verdict underWay = Verdict.pending("under_way");
+            assertEquals(List.of(underWay, Verdict.PAID, underWay, TOO_MUCH), verdicts);
+        }
     }
 
     @Test
@@ -270,8 +297,10 @@ class ReturnsTest {
         assertEquals(List.of(Kind.RETURN), toldAt(payer));
     }
 
+    /// [WindowPaymentsTest] has what holds of this under version 5.
     @Test
     void aCreditThatThePayeesFeedStillLacksStopsAnotherBanksOfferOfThatPayment() {
+        found(Simulation.withSeed(1).rules(4));
         systems.poll(payee, 0, Duration.ZERO, _ -> {});
         consortium.runFor(Duration.ofSeconds(5));
         var reading = consortium.network().drop(this::isForThePayeesFeed);

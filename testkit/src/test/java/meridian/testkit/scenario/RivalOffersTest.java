@@ -28,8 +28,8 @@ class RivalOffersTest {
     private static final int RIVAL = 2;
     private static final Pattern STAMP = Pattern.compile("(?<=<CreDtTm>)[^<]+");
 
-    private final Correspondents banks = new Correspondents();
-    private final Consortium consortium = banks.consortium;
+    private Correspondents banks = new Correspondents();
+    private Consortium consortium = banks.consortium;
     private final Offer second = Correspondents.offerOf(5);
     private final Offer first = new Offer(RIVAL, second.id());
 
@@ -57,6 +57,18 @@ class RivalOffersTest {
     @Test
     @KnownBug("the declined offer still holds it back")
     void norIfEveryGatewayHasMissedItsEnd() {
+        boolean isPaid = isPaidAfterAnEndThatAllHaveMissed(4);
+        ExpectedFailure.promise(() -> assertTrue(isPaid, "the declined offer still holds it back"));
+    }
+
+    @Test
+    void underVersionFiveItDoesNot() {
+        assertTrue(isPaidAfterAnEndThatAllHaveMissed(5));
+    }
+
+    private boolean isPaidAfterAnEndThatAllHaveMissed(int rules) {
+        banks = new Correspondents(rules);
+        consortium = banks.consortium;
         banks.systems.resume(banks.payee);
         List<Verdict> heard = offerFirst(banks.systems.pacs008(first, PAYEE, 1L << 50));
         var transfers = new ArrayList<Message>();
@@ -76,8 +88,7 @@ class RivalOffersTest {
         banks.systems.judge(banks.payee, banks.offered(5), "");
         consortium.runFor(ofSeconds(10));
 
-        boolean isPaid = banks.systems.agreement().isPaid(second);
-        ExpectedFailure.promise(() -> assertTrue(isPaid, "the declined offer still holds it back"));
+        return banks.systems.agreement().isPaid(second);
     }
 
     /// Two gateways can get the offers in opposite orders, and each show the one that the other holds back.

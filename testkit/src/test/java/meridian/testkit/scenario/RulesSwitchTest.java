@@ -27,6 +27,7 @@ import meridian.protocol.chain.BatchHeader;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signer;
+import meridian.protocol.genesis.Genesis;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Message;
@@ -110,7 +111,7 @@ class RulesSwitchTest {
     @Test
     void aGatewayFetchesEachEntryOnceAndItsViewKeepsUpWithLedgerTime() {
         consortium = Simulation.withSeed(3).banks(2).start();
-        assertEquals(CutOver.NONE.withFourth(CutOver.NONE), view().cutOver());
+        assertEquals(CutOver.foundedOn(Genesis.LATEST_RULES), view().cutOver());
         var sent = new ArrayList<AgentEntry>();
         consortium.network().tap((_, message) -> {
             if (message instanceof ClientMessage.Reply reply && reply.finding() instanceof Finding.Agents found)
@@ -277,7 +278,7 @@ class RulesSwitchTest {
     }
 
     private Batch earlierOpening(RogueGateway gateway) {
-        Hash marked = Batch.opening(consortium.domain(), gateway.key(), 2, Hash.ZERO, Hash.ZERO)
+        Hash marked = Batch.opening(consortium.domain(), gateway.key(), 2, Hash.ZERO, Hash.ZERO, BatchHeader.NO_BRANCH)
                 .header()
                 .operationsRoot();
         var nonce = target == 3

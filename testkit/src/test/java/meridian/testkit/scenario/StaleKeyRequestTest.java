@@ -8,14 +8,20 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.protocol.act.Act;
 import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.message.ConsensusMessage.Committed;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.signing.SigningRecord;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
@@ -24,7 +30,9 @@ import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.disk.Volume;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /// A member of a bare quorum starts once without its volume, and asks for a new key that nobody can order. It then
 /// returns with its whole disk.
@@ -65,7 +73,8 @@ class StaleKeyRequestTest {
     /// The next view must keep that block, and in it the request is fresh for ever.
     @Test
     void norDoesItLoseItsKeyToARequestThatWasProposedJustAsTheQuorumWent() {
-        loseTheQuorumAt(_ -> true, SimNode::restore);
+        Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
+        assertServesOnceStarted(consortium, loseTheQuorumAt(consortium, _ -> true, SimNode::restore));
     }
 
     /// A leader goes on proposing for a moment after its quorum has gone, so no request must exist then.
@@ -95,9 +104,40 @@ class StaleKeyRequestTest {
     }
 
     /// Its own vote then completes the grant, and it goes on with the key of the start without its volume.
-    @Test
-    void norToOneThatAQuorumOfTheOthersHadBegunToGrant() {
-        loseTheQuorumAt(act -> !isNotice(act), SimNode::mount);
+    @ParameterizedTest(name = "version {0}, seed {1}")
+    @MethodSource("versionsAndSeeds")
+    void norToOneThatAQuorumOfTheOthersHadBegunToGrant(int rules, int seed) {
+        Consortium consortium =
+                Simulation.withSeed(seed).rules(rules).cores(4).banks(2).start();
+        assertServesOnceStarted(consortium, loseTheQuorumAt(consortium, act -> !isNotice(act), SimNode::mount));
+    }
+
+    static Stream<Arguments> versionsAndSeeds() {
+        return Stream.of(4, 5)
+                .flatMap(rules -> IntStream.rangeClosed(1, 30).mapToObj(seed -> Arguments.of(rules, seed)));
+    }
+
+    /// The grant needs the old key's COMMIT, so to have signed that once is not enough.
+    @ParameterizedTest(name = "version {0}, power cut: {1}")
+    @CsvSource({"4, false", "4, true", "5, false", "5, true"})
+    void theOldKeyStaysUntilTheGrantIsCertified(int rules, boolean cutsPower) {
+        Consortium consortium =
+                Simulation.withSeed(1).rules(rules).cores(4).banks(2).start();
+        SimNode member = loseTheQuorumAt(consortium, act -> !isNotice(act), SimNode::mount);
+        var losesCommits = new AtomicBoolean(true);
+        consortium.network().drop(sent -> losesCommits.get() && sent.message() instanceof Committed);
+        member.start();
+        consortium.runFor(ofSeconds(3));
+        assertFalse(member.holdsKeyInForce(), "it gave up the old key");
+        if (cutsPower) member.cutPower();
+        losesCommits.set(false);
+        if (cutsPower) member.start();
+
+        consortium.within(Plots.PROMISED).awaitService();
+        Plots.assertServes(consortium);
+        consortium.runFor(ofMillis(100)); // Its report can be that old.
+        assertTrue(member.holdsKeyInForce());
+        assertTrue(member.isVoting());
     }
 
     @ParameterizedTest(name = "{0} members, seed {1}")
@@ -137,6 +177,19 @@ class StaleKeyRequestTest {
         consortium.within(Plots.PROMISED).awaitService();
     }
 
+    /// The other folder is whole, but on another file system, so the volume is offered nothing.
+    @Test
+    @KnownBug("the ledger waits")
+    void aBareQuorumServesThoughTheNewKeyCouldNotBeLinked() {
+        Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
+        loseFOthersOnceItsNewKeyVotes(consortium, SimNode::restore);
+        long height = consortium.height();
+
+        boolean goesOn = consortium.runUntil(Plots.PROMISED, () -> consortium.height() > height);
+
+        ExpectedFailure.promise(() -> assertTrue(goesOn, "the ledger waits"));
+    }
+
     private static SimNode loseFOthersOnceItsNewKeyVotes(
             Consortium consortium, BiConsumer<SimNode, Volume> volumeReturns) {
         List<SimNode> members = consortium.members();
@@ -162,8 +215,8 @@ class StaleKeyRequestTest {
                 && key.dated().isNotice();
     }
 
-    private static void loseTheQuorumAt(Predicate<Bytes> act, BiConsumer<SimNode, Volume> volumeReturns) {
-        Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
+    private static SimNode loseTheQuorumAt(
+            Consortium consortium, Predicate<Bytes> act, BiConsumer<SimNode, Volume> volumeReturns) {
         SimNode member = consortium.members().get(1);
         SimNode last = consortium.members().getLast();
         var proposed = new ArrayList<Proposal>();
@@ -181,7 +234,10 @@ class StaleKeyRequestTest {
         consortium.runFor(ofSeconds(1));
         volumeReturns.accept(member, volume);
         consortium.runFor(ofSeconds(15));
+        return member;
+    }
 
+    private static void assertServesOnceStarted(Consortium consortium, SimNode member) {
         member.start();
 
         consortium.runFor(ofSeconds(3));

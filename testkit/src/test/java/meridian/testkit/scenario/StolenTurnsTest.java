@@ -92,6 +92,21 @@ class StolenTurnsTest {
         assertOrderedWithin(ofSeconds(8));
     }
 
+    /// Votes are slow, so that both liars have handed over before the honest leader's last block is final.
+    @Test
+    void aLeaderDoesNotAnswerForTheShortTurnsThatFollowIts() {
+        consortium = start(tuning -> tuning.with(Span.BASE_TIMEOUT, ofMillis(400)));
+        members = consortium.members();
+        members.get(2).corrupt(new Overstayer(2, 3, 3));
+        members.get(3).corrupt(new Overstayer(3, 4, 3));
+        consortium.network().delay(sent -> sent.carries(Voted.class), ofMillis(160));
+
+        consortium.runFor(ofSeconds(3));
+
+        assertEquals(Map.of(), Plots.viewChanges(members.getLast()));
+        assertEquals(members.get(4), consortium.leader());
+    }
+
     @Test
     void theMemberThatNamesAWrongSuccessorIsSkippedAndNotThatSuccessor() {
         assertOnlyTheLiarIsSkippedAfter(Doubt.OUT_OF_TURN, 1, List.of());
@@ -170,16 +185,22 @@ class StolenTurnsTest {
         }
     }
 
-    /// Proposes empty blocks whenever it has the turn, and names its successor only after 3.5 s.
+    /// Proposes empty blocks whenever it has the turn, and names its successor only after so many: by default 3.5 s.
     private final class Overstayer implements Adversary {
         private final int seat;
         private final int successor;
+        private final int turnBlocks;
         private final Map<Long, Map<Integer, Nullified>> votes = new HashMap<>();
         private int blocks;
         private @Nullable Signed<?> sample;
         private @Nullable ChainEnd end;
 
         Overstayer(int seat, int successor) {
+            this(seat, successor, 35);
+        }
+
+        Overstayer(int seat, int successor, int turnBlocks) {
+            this.turnBlocks = turnBlocks;
             this.successor = successor;
             this.seat = seat;
         }
@@ -214,7 +235,7 @@ class StolenTurnsTest {
             long timeMillis = consortium.chain().commitAt(1).timeMillis()
                     + consortium.now().toMillis();
             BlockHeader next = end.childBlock(
-                            timeMillis, List.of(), List.of(), ++blocks < 35 ? seat : successor, opening)
+                            timeMillis, List.of(), List.of(), ++blocks < turnBlocks ? seat : successor, opening)
                     .header();
             end = ChainEnd.at(next);
             Plots.tellMembers(hands.propose(requireNonNull(sample), next), hands);

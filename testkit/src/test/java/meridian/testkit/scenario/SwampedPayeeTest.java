@@ -31,6 +31,7 @@ class SwampedPayeeTest {
     private final SequencedMap<Ticket.Ref, Ticket> queue = new LinkedHashMap<>();
     private int made;
     private Duration work = ofMillis(50);
+    private int atOnce = 1;
     private Duration sleep = Duration.ZERO;
 
     /// Unless this is zero, it answers each offer so long after it came, however many there are.
@@ -51,6 +52,21 @@ class SwampedPayeeTest {
         Set<Verdict> overloaded = offer(50, 8);
         var _ = offer(10, 5);
         Set<Verdict> afterwards = offer(10, 3);
+        banks.consortium.runFor(ofSeconds(8));
+
+        assertEquals(Set.of(Verdict.PAID, Verdict.pending("too_many_offers")), overloaded);
+        assertEquals(Set.of(Verdict.PAID), afterwards);
+    }
+
+    /// So does any payee whose gateway is short of CPU. Between two reports it looks like one that thinks about all.
+    @Test
+    void theSameHoldsOfOneWhoseVerdictsComeInBurstsOverASecondApart() {
+        work = ofMillis(1200);
+        atOnce = 24;
+        var _ = offer(50, 24);
+        Set<Verdict> overloaded = offer(50, 12);
+        var _ = offer(5, 8);
+        Set<Verdict> afterwards = offer(5, 3);
         banks.consortium.runFor(ofSeconds(8));
 
         assertEquals(Set.of(Verdict.PAID, Verdict.pending("too_many_offers")), overloaded);
@@ -214,7 +230,7 @@ class SwampedPayeeTest {
     }
 
     private void answerNext() {
-        if (!queue.isEmpty())
+        for (int i = 0; i < atOnce && !queue.isEmpty(); i++)
             banks.systems.judge(banks.payee, queue.pollFirstEntry().getValue(), "");
         banks.consortium.after(work, this::answerNext);
     }

@@ -26,12 +26,13 @@ import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.search.Ceremony;
 import org.junit.jupiter.api.Test;
 
-/// A ceremony closes no bank's chain, so whoever kept a batch of a voided block can have it ordered again until the
-/// bank's next opening. The two branches are two runs from one genesis.
+/// Under version 4 a ceremony closes no bank's chain, so whoever kept a batch of a voided block can have it ordered
+/// again until the bank's next opening. The two branches are two runs from one genesis.
 class VoidedBatchesTest {
     private static final UUID ID = new UUID(0, 1);
 
-    private final Consortium restarted = Simulation.withSeed(1).standbys(1).start();
+    private final Consortium restarted =
+            Simulation.withSeed(1).rules(4).standbys(1).start();
     private final SimAccount alice = restarted.accountHolding(1000);
     private final SimAccount bob = restarted.accountHolding(0);
     private final SimGateway gateway = alice.bank().gateway();
@@ -77,7 +78,7 @@ class VoidedBatchesTest {
     /// A leader may keep ledger time behind, which slow clocks do here. The deadlines of voided blocks then lie ahead.
     @Test
     void aPayeeAcceptsNothingUntilLedgerTimeHasPassedEveryVoidedAcceptance() {
-        var banks = new Correspondents();
+        var banks = new Correspondents(4);
         Consortium ledger = banks.consortium;
         ledger.runFor(ofSeconds(2));
         ledger.hosts().forEach(Host::kill);
@@ -96,7 +97,7 @@ class VoidedBatchesTest {
 
     /// Afterwards the restarted ledger runs, and the payer's gateway is still down.
     private Operation payInAVoidedBlock(boolean hasDeadline) {
-        Consortium abandoned = Simulation.withSeed(1).standbys(1).start();
+        Consortium abandoned = Simulation.withSeed(1).rules(4).standbys(1).start();
         SimAccount payer = abandoned.accountHolding(1000);
         var _ = abandoned.accountHolding(0);
         List.of(abandoned, restarted).forEach(each -> each.runFor(ofSeconds(2)));

@@ -37,8 +37,8 @@ class VoidedReservationTest {
     private static final int ACCOUNT = 20;
     private static final Pattern STAMP = Pattern.compile("(?<=<CreDtTm>)[^<]+");
 
-    private Correspondents abandoned = new Correspondents();
-    private Correspondents restarted = new Correspondents();
+    private Correspondents abandoned = new Correspondents(4);
+    private Correspondents restarted = new Correspondents(4);
     private final Offer second = Correspondents.offerOf(AMOUNT);
     private final Offer first = new Offer(RIVAL, second.id());
 

@@ -2,6 +2,7 @@ package meridian.transport.network;
 
 import io.netty.channel.EventLoop;
 import java.util.List;
+import java.util.function.BiFunction;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.Lane;
 import meridian.transport.io.IoThreads;
@@ -31,17 +32,22 @@ public final class NetworkThreads implements AutoCloseable {
 
     /// Sized to this machine.
     public NetworkThreads() {
-        this(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2));
+        this(usualWidth());
     }
 
     /// @param width the number of threads for questions, and for watchers. Data and results each get twice as many
     public NetworkThreads(int width) {
+        this(width, IoThreads::new);
+    }
+
+    /// @param forMessages makes the threads of the lanes that letters and the feed take
+    private NetworkThreads(int width, BiFunction<String, Integer, IoThreads> forMessages) {
         votes = new SocketThread("io-votes");
         gateways = new SocketThread("io-gateways");
         results = new IoThreads("io-results", 2 * width);
         data = new IoThreads("io-data", 2 * width);
-        bulk = new IoThreads("io-bulk", 1);
-        queries = new IoThreads("io-queries", width);
+        bulk = forMessages.apply("io-bulk", 1);
+        queries = forMessages.apply("io-queries", width);
         watchers = new IoThreads("io-watchers", width);
         lobby = new IoThreads("io-lobby", 2 * width);
         urgent = null;
@@ -62,6 +68,15 @@ public final class NetworkThreads implements AutoCloseable {
         this.urgent = urgent;
         this.onUrgent = onUrgent;
         this.asking = asking;
+    }
+
+    /// Sized to this machine, and [pooled][IoThreads#pooled].
+    public static NetworkThreads ofGateways() {
+        return new NetworkThreads(usualWidth(), IoThreads::pooled);
+    }
+
+    private static int usualWidth() {
+        return Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
     }
 
     /// The same threads, but with the lanes that a payment waits for on this one, where the gateways that are given

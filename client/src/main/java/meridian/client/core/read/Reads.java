@@ -38,6 +38,7 @@ import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BankProof;
 import meridian.protocol.proof.FeedPage;
 import meridian.protocol.proof.WindowSummary;
+import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /// Proven reads that never go backwards. Each holds at or above the [Floor] that it began with, which comes here as
@@ -53,7 +54,21 @@ public final class Reads implements Guests.Lookups {
         }
     }
 
-    record Head(BankProof proof, Anchor anchor) {}
+    record Head(BankProof proof, Anchor anchor) {
+        /// Null before version 5 of the rules.
+        @Nullable
+        WindowFacts window(Roster roster) {
+            WindowSummary window = proof.summary().window();
+            if (window == null || !roster.hasBank(proof.bank())) return null;
+            return new WindowFacts(
+                    anchor.commit().height(),
+                    window.stamp(),
+                    window.floor(),
+                    proof.state().credits(),
+                    roster.creditsOf(proof.bank()),
+                    proof.state().head().sequence());
+        }
+    }
 
     private record AskedHead(long least, long deadlineNanos, CompletableFuture<Head> answer) {}
 
@@ -161,17 +176,9 @@ public final class Reads implements Guests.Lookups {
     /// The roster is no older than the head.
     public CompletableFuture<Optional<WindowFacts>> window(long minHeight, long deadlineNanos, Rosters rosters) {
         return headFrom(floor.leastState(minHeight), deadlineNanos).thenCompose(head -> {
-            WindowSummary window = head.proof.summary().window();
-            if (window == null) return completedFuture(Optional.empty());
-            long height = head.anchor.commit().height();
-            return rosters.from(height, deadlineNanos)
-                    .thenApply(roster -> Optional.of(new WindowFacts(
-                            height,
-                            window.stamp(),
-                            window.floor(),
-                            head.proof.state().credits(),
-                            roster.creditsOf(head.proof.bank()),
-                            head.proof.state().head().sequence())));
+            if (head.proof.summary().window() == null) return completedFuture(Optional.empty());
+            return rosters.from(head.anchor.commit().height(), deadlineNanos)
+                    .thenApply(roster -> Optional.ofNullable(head.window(roster)));
         });
     }
 
@@ -280,6 +287,16 @@ public final class Reads implements Guests.Lookups {
             if (tenure.ids().knows(ids.get(i))) known.set(i);
         }
         return known;
+    }
+
+    public BitSet settledAmong(List<UUID> ids) {
+        var settled = new BitSet();
+        for (int i = 0; i < ids.size(); i++) {
+            UUID id = ids.get(i);
+            if (isCertified(tenure.ids().find(id.getMostSignificantBits(), id.getLeastSignificantBits(), 0)))
+                settled.set(i);
+        }
+        return settled;
     }
 
     public CompletableFuture<Long> expiryOf(Operation.Hold hold, long minHeight, long deadlineNanos) {

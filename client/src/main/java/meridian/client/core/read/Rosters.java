@@ -217,6 +217,8 @@ public final class Rosters {
             long timeMillis = head.anchor().commit().timeMillis();
             fitness.follow(bank, head.proof().state().usage().log(), timeMillis);
             agents.sawDay(head.proof().summary().day(), timeMillis);
+            // The founding roster may give another quota.
+            tenure.proved(head.proof().state().head().sequence(), isProven ? head.window(current) : null, askedNanos);
             return head;
         });
     }

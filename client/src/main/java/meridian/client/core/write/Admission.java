@@ -9,6 +9,7 @@ import meridian.client.Basis;
 import meridian.client.Reasons;
 import meridian.client.Rival;
 import meridian.client.Status;
+import meridian.client.WindowFacts;
 import meridian.client.core.port.GatewayStore;
 import meridian.protocol.chain.BatchHeader;
 import meridian.protocol.message.Finding.Chain.Link;
@@ -36,6 +37,7 @@ public final class Admission {
     private final Outbox outbox;
     private final Horizon horizon;
     private final long branch;
+    private final Tenure tenure;
 
     private final Submission submission;
     private final @Nullable Denial denial;
@@ -51,11 +53,12 @@ public final class Admission {
         outbox = tenure.outbox();
         horizon = tenure.horizon();
         branch = tenure.openedOn();
+        this.tenure = tenure;
 
         this.submission = submission;
         this.denial = denial;
         packed = submission.operations();
-        cursor = new OperationCursor(0, packed);
+        cursor = new OperationCursor(outbox.bank(), packed);
     }
 
     /// Answers or queues every position that has no answer yet. One denial covers the whole submission, so that no
@@ -84,7 +87,8 @@ public final class Admission {
                     && !replay()
                     && !expire()
                     && !yieldsToRival()
-                    && !isOfAnotherBranch()) admitNew(1, cursor.end() - cursor.start());
+                    && !lacksFunds()
+                    && !wouldBeDeclined()) admitNew(1, cursor.end() - cursor.start());
         }
     }
 
@@ -97,11 +101,26 @@ public final class Admission {
         return true;
     }
 
-    /// The ledger would decline it, which uses its id up. Before version 5 no member would order its batch.
-    private boolean isOfAnotherBranch() {
+    /// Deals with a checked transfer that the window would decline, which uses its id up. Before version 5 no member
+    /// would order its batch.
+    private boolean wouldBeDeclined() {
         if (!cursor.isChecked() || denial != null) return false;
-        if (cursor.branch() == branch && branch != BatchHeader.NO_BRANCH) return false;
-        submission.answer(position, Status.PENDING, Reasons.OTHER_BRANCH);
+        WindowFacts facts = tenure.window().facts();
+        if (cursor.branch() != branch || branch == BatchHeader.NO_BRANCH)
+            submission.answer(position, Status.PENDING, Reasons.OTHER_BRANCH);
+        else if (!tenure.window().isFresh(cursor.seen(), tenure.leftMs(cursor.deadlineMs())))
+            submission.answer(position, Status.PENDING, Reasons.STALE_ACCEPTANCE);
+        else if (facts == null || !outbox.credits().hasRoomBy(facts))
+            tenure.writes().withhold(submission);
+        else return false;
+        return true;
+    }
+
+    /// A decline would use its id up, and show every node that the bank has run dry.
+    private boolean lacksFunds() {
+        if (!submission.needsFunds() || denial != null || !OwnFunds.isDebit(cursor.kind())) return false;
+        if (outbox.funds().covers(cursor)) return false;
+        submission.answer(position, Status.PENDING, Reasons.FUNDS_SHORT);
         return true;
     }
 

@@ -67,6 +67,10 @@ public final class BankChain {
     private long knownLength;
     private long indexedNanos;
     private long indexedHeight;
+
+    /// The same, with what earlier processes have stored.
+    private long storedHeight;
+
     private boolean headSeen;
     private long headsSeen;
     private long shownHeight;
@@ -158,6 +162,12 @@ public final class BankChain {
         return indexedHeight;
     }
 
+    /// Whether the index has every batch of this height and below, and answers may rest on it.
+    boolean hasIndexedThrough(long height) {
+        return isTrusted()
+                && (storedHeight > height || (unindexedOperations == 0 && isCurrent() && shownHeight >= height));
+    }
+
     public int unindexedOperations() {
         return unindexedOperations;
     }
@@ -186,6 +196,7 @@ public final class BankChain {
             if (!own) unindexedPulled -= weight;
             indexedNanos = loop.nanoTime();
             indexedHeight = result.height();
+            storedHeight = Math.max(storedHeight, indexedHeight);
             indexed.run();
             if (unindexedOperations == 0 || !own) catchUp();
         });
@@ -211,6 +222,7 @@ public final class BankChain {
 
     private void resumeAt(Marker stored) {
         marker = stored;
+        storedHeight = stored.height();
         doubtedBelow = length() == 0 ? 0 : restartHeight;
     }
 
@@ -226,7 +238,7 @@ public final class BankChain {
         shownHead = ChainHead.EMPTY;
         unindexedOperations = unindexedPulled = 0;
         doubtedBelow = 0;
-        indexedHeight = 0;
+        indexedHeight = storedHeight = 0;
         isClearing = false;
         isRepairing = false;
     }

@@ -1,5 +1,9 @@
 package meridian.client.core.write;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import meridian.client.Answer;
 import meridian.client.Basis;
@@ -28,6 +32,19 @@ public final class KnownIds {
     public boolean knows(UUID id) {
         Lookup found = find(id.getMostSignificantBits(), id.getLeastSignificantBits(), 0);
         return found.answer() != null;
+    }
+
+    /// The outcomes of those ids that were used at this height or below. Empty until the index has come so far.
+    public Optional<Map<UUID, Answer>> usedThrough(List<UUID> ids, long height) {
+        if (!tenure.chain().hasIndexedThrough(height)) return Optional.empty();
+        var used = new HashMap<UUID, Answer>();
+        for (UUID id : ids) {
+            Answer answer = find(id.getMostSignificantBits(), id.getLeastSignificantBits(), 0)
+                    .answer();
+            if (answer != null && answer.status().isCertified() && answer.height() <= height) used.put(id, answer);
+        }
+        // An index that has just failed knows nothing.
+        return tenure.isLive() && tenure.chain().hasIndexedThrough(height) ? Optional.of(used) : Optional.empty();
     }
 
     /// What this gateway knows of an id. The answer is null if that is nothing.

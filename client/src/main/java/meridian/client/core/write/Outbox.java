@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import meridian.client.ClientSettings;
@@ -26,6 +27,8 @@ import meridian.protocol.flow.Bounds;
 import meridian.protocol.flow.FloodLimit;
 import meridian.protocol.flow.Headroom;
 import meridian.protocol.message.ClientMessage;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +79,8 @@ public final class Outbox {
     private final Bounds bounds;
     private final Headroom room;
     private final Inquiries inquiries = new Inquiries();
+    private final OwnCredits credits = new OwnCredits();
+    private final OwnFunds funds;
     private final ArrayDeque<Parcel> queued = new ArrayDeque<>();
     private final ArrayDeque<Parcel> inFlight = new ArrayDeque<>();
     private final Map<Hash, Parcel> inFlightByHash = new HashMap<>();
@@ -109,6 +114,7 @@ public final class Outbox {
         this.signer = signer;
         domain = environment.genesis().domain(environment.scheme());
         ids = new OpenIds(environment.random().nextLong());
+        funds = new OwnFunds(environment.bank(), loop);
         pace = new BatchPace(settings.batchInterval().toNanos());
         bounds = Bounds.queueOf(settings.maxQueuedOperations());
         room = new Headroom(bounds, loop::nanoTime);
@@ -126,6 +132,27 @@ public final class Outbox {
         return ids;
     }
 
+    OwnCredits credits() {
+        return credits;
+    }
+
+    int bank() {
+        return environment.bank();
+    }
+
+    OwnFunds funds() {
+        return funds;
+    }
+
+    /// See [OwnFunds].
+    ///
+    /// @param writes otherwise the proofs may be from before this life's opening, and are not kept
+    /// @param chainHeight of the bank's last batch
+    public CompletableFuture<Map<AccountId, Long>> spendable(
+            List<AccountId> accounts, boolean writes, long chainHeight, OwnFunds.Prover prover) {
+        return (writes ? funds : new OwnFunds(bank(), loop)).spendable(accounts, permits.keySet(), chainHeight, prover);
+    }
+
     public int queuedOperations() {
         return queuedOperations;
     }
@@ -140,6 +167,7 @@ public final class Outbox {
     void tick(Callers callers) {
         long now = loop.nanoTime();
         updateRoom();
+        funds.tick();
         boolean knowsRate = now - landedNanos < SHED_AFTER_NANOS && now - landingSinceNanos >= SHED_AFTER_NANOS / 2;
         if (!knowsRate || queued.isEmpty() || now - queued.element().begunNanos() < SHED_AFTER_NANOS) return;
         var shed = new ArrayDeque<Parcel>();
@@ -150,6 +178,8 @@ public final class Outbox {
                 && excess >= queued.getLast().count()) {
             shed.addFirst(queued.removeLast());
             release(shed.getFirst()).drop();
+            credits.shed(shed.getFirst());
+            funds.shed(shed.getFirst());
             excess -= shed.getFirst().count();
             queuedOperations -= shed.getFirst().count();
         }
@@ -228,6 +258,7 @@ public final class Outbox {
     /// Later batches follow this head, which is the applied opening's.
     void opened(ChainHead head) {
         signedHead = head;
+        credits.opened(head.sequence());
     }
 
     /// Sees to it that the next operations share a batch.
@@ -249,6 +280,10 @@ public final class Outbox {
         ids.put(cursor, parcel, slot);
         parcel.awaitOwn(slot, submission, position);
         queuedOperations++;
+        funds.queued(cursor, parcel);
+        if (!cursor.hasLongSeal() || cursor.kind() != Kind.TRANSFER) return;
+        parcel.countCredit();
+        credits.queued();
     }
 
     /// Signs what the window has room for once the interval has passed, and a large full batch at once. Small ones wait
@@ -296,6 +331,7 @@ public final class Outbox {
         inFlightBytes -= parcel.batch().sizeBytes();
         inFlightOperations -= parcel.batch().count();
         release(parcel).finish();
+        credits.landed(sequenceOf(parcel), parcel);
         if (parcel.batch().count() > 0) flood.paid(loop.nanoTime());
         long sinceLastNanos = loop.nanoTime() - landedNanos;
         landedNanos += sinceLastNanos;

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.client.Answer;
 import meridian.client.Basis;
@@ -56,6 +57,7 @@ final class Parcel {
     private byte[] operations;
     private int[] offsets = new int[4];
     private int count;
+    private int credits;
     private long firstNumber;
     private @Nullable Batch batch;
     private @Nullable Link result;
@@ -76,6 +78,15 @@ final class Parcel {
 
     int count() {
         return count;
+    }
+
+    /// How many of its operations the ledger's window may list.
+    int credits() {
+        return credits;
+    }
+
+    void countCredit() {
+        credits++;
     }
 
     /// The number that [OpenIds] gave its first id.
@@ -121,6 +132,11 @@ final class Parcel {
         cursor.seek(offsets[slot]);
         cursor.next();
         return cursor.kind();
+    }
+
+    void forEachOperation(int bank, Consumer<OperationCursor> each) {
+        var cursor = new OperationCursor(bank, operations);
+        for (int slot = 0; slot < count && cursor.next(); slot++) each.accept(cursor);
     }
 
     /// Ends the gathering, and returns the packed operations.

@@ -57,6 +57,7 @@ public final class Submission implements Answers {
     private @Nullable BitSet unused;
     private List<Rival> rivals = List.of();
     private BooleanSupplier isOutdated = () -> false;
+    private boolean needsFunds;
     private boolean isGuest;
     private boolean isForwarded;
     private boolean mayBeSigned;
@@ -116,6 +117,16 @@ public final class Submission implements Answers {
     /// Before it is handed to the loop. Once this is true, what it rests on may be void, and no more of it is signed.
     public void endWhen(BooleanSupplier outdated) {
         isOutdated = outdated;
+    }
+
+    /// Before it is handed to the loop. Its debits are signed only if [OwnFunds] covers them, so only here.
+    public Submission ifCovered() {
+        needsFunds = true;
+        return this;
+    }
+
+    boolean needsFunds() {
+        return needsFunds;
     }
 
     boolean isOutdated() {

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import meridian.client.GatewayState;
 import meridian.client.Reasons;
+import meridian.client.WindowFacts;
 import meridian.client.core.port.Environment;
 import meridian.client.core.port.GatewayStore.DamagedIndexException;
 import meridian.client.core.trust.Certificates;
@@ -33,6 +34,7 @@ import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.message.Finding.Chain.Link;
+import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BatchProof;
 import meridian.protocol.proof.BatchResult;
@@ -86,6 +88,7 @@ public final class Tenure implements BankChain.Listener {
     private final BankChain chain;
     private final Horizon horizon;
     private final KnownIds ids;
+    private final WindowWatch window;
 
     private final Retired retired = new Retired();
 
@@ -122,6 +125,7 @@ public final class Tenure implements BankChain.Listener {
         chain = new BankChain(environment, queries, certificates.restartHeight(), this);
         horizon = new Horizon(environment, certificates);
         ids = new KnownIds(environment, this, fitness, retired);
+        window = new WindowWatch(environment.loop());
         outbox = new Outbox(environment, inbox, nodes, signer);
         phase = firstPhase();
     }
@@ -140,6 +144,31 @@ public final class Tenure implements BankChain.Listener {
 
     public KnownIds ids() {
         return ids;
+    }
+
+    /// By the ledger's last time that this gateway knows of, so never too little.
+    long leftMs(long deadlineMs) {
+        return deadlineMs == Operation.NO_DEADLINE ? Long.MAX_VALUE : deadlineMs - certificates.timeMillis();
+    }
+
+    public WindowWatch window() {
+        return window;
+    }
+
+    /// Takes a proof of the bank's head, whose chain has this length.
+    ///
+    /// @param facts null before version 5 of the rules
+    public void proved(long batches, @Nullable WindowFacts facts, long askedNanos) {
+        if (facts != null) window.proved(facts, askedNanos, Math.max(facts.height(), certificates.height()));
+        outbox.credits().countedThrough(batches);
+        writes.readmitWithheld();
+    }
+
+    /// Whether checked transfers wait for a proof of the window that is recent, and from after this life's opening.
+    public boolean lacksWindow() {
+        if (!writes.withholds()) return false;
+        WindowFacts facts = window.facts();
+        return facts == null || !outbox.credits().beginsBy(facts);
     }
 
     public Outbox outbox() {
@@ -271,6 +300,7 @@ public final class Tenure implements BankChain.Listener {
     public void restarted(long lastHeight) {
         if (state() == GatewayState.STOPPED) return;
         proven.clear();
+        window.restarted();
         chain.restarted(lastHeight);
         if (opening() != null) enter(new Preparing(insists()));
         retired.doubt();
@@ -284,6 +314,7 @@ public final class Tenure implements BankChain.Listener {
     public void tick() {
         if (!isLive()) return;
         if (fitness.followKey(signer.isAvailable())) writes.readmitWaiting();
+        window.tick(certificates.height());
         outbox.tick(writes.callers());
         if (outbox.resendIfStalled()) chain.probe();
         openIfReady();

@@ -4,7 +4,10 @@ import static meridian.client.GatewayState.OPENING;
 import static meridian.client.GatewayState.WRITING;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import meridian.client.Reasons;
 import meridian.client.Status;
@@ -48,6 +51,10 @@ public final class Writes {
     private final Refusals refusals;
     private final Budget.Claim heap;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
+
+    /// Those with a checked transfer that waits for room in the ledger's window, or for a proof of it.
+    private final Set<Submission> withheld = new LinkedHashSet<>();
+
     private Turns turns = new Turns();
     private boolean isReleasePlanned;
 
@@ -108,12 +115,14 @@ public final class Writes {
     void lifeEnded() {
         turns = new Turns();
         held.clear();
+        withheld.clear();
 
         refusals.lifeEnded();
     }
 
     void tick() {
         turns.forgetDepartedCallers();
+        withheld.removeIf(Submission::isAnswered);
         refusals.tick();
         weigh();
 
@@ -149,6 +158,31 @@ public final class Writes {
             callers.update(submission);
         }
         tenure.outbox().flush();
+    }
+
+    void withhold(Submission submission) {
+        withheld.add(submission);
+    }
+
+    boolean withholds() {
+        return !withheld.isEmpty();
+    }
+
+    void readmitWithheld() {
+        if (withheld.isEmpty()) return;
+        for (Submission submission : takeWithheld()) {
+            if (!isAdmitting()) break;
+            admit(submission);
+            callers.update(submission);
+        }
+        tenure.outbox().flush();
+    }
+
+    private List<Submission> takeWithheld() {
+        List<Submission> open =
+                withheld.stream().filter(each -> !each.isAnswered()).toList();
+        withheld.clear();
+        return open;
     }
 
     /// Those who wait while the bank seems unable to pay. It may have been reinstated a moment ago, so they are
@@ -211,7 +245,8 @@ public final class Writes {
 
     /// One that would be turned away on old news waits until there has been time for new, and all later ones behind it.
     private void admit(Submission submission) {
-        if (tenure.state() != WRITING) forward.accept(submission);
+        if (tenure.state() != WRITING && submission.needsFunds()) submission.leaveRestPending(Reasons.NOT_THE_WRITER);
+        else if (tenure.state() != WRITING) forward.accept(submission);
         else if (held.isEmpty() && !(fitness.hasJustWoken() && lacksRoomFor(submission)))
             admitWithFollowers(submission);
         else held.add(new Held(submission, fitness.lookingUntilNanos()));
@@ -242,7 +277,9 @@ public final class Writes {
 
     /// They came earlier and may hold the same ids, which must not be signed after a refusal.
     private void turnAwayThoseOutOfTurn(Denial denial) {
-        for (Submission early : turns.takeWaiting()) {
+        var earlier = new ArrayList<>(takeWithheld());
+        earlier.addAll(turns.takeWaiting());
+        for (Submission early : earlier) {
             if (tenure.state() != WRITING) return;
             lookUp(early, denial);
             callers.update(early);

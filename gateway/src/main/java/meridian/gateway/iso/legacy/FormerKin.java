@@ -59,7 +59,21 @@ final class FormerKin {
             return List.of(new Kin(Ids.ofReturn(identity.endToEndId(), "", identity.messageId()), false));
         addLesserIds();
         if (mayBePaidBy(payers.view().fourth())) addTradedIds();
+        if (own.hasTxId && identity.isStampedOnAnotherDay()) addIdsOfItsStamp();
         return all;
+    }
+
+    /// An original whose date was hidden or lost has its stamp's day in its id, and left no mark of that.
+    private void addIdsOfItsStamp() {
+        String day = identity.dayOfStamp();
+        if (!mayBePaidBy(payers.view().fourth(), Identity.parsed(day)) || saysItIsNoCopy(identity)) return;
+        NameStem stem = present.byTxId();
+        for (String agent : stem.sameOrLess())
+            all.add(new Kin(stem.withQualifierAndDay().apply(agent, day), false, Long.MIN_VALUE, true, true));
+    }
+
+    static boolean saysItIsNoCopy(Identity identity) {
+        return identity.instructionId().startsWith(NOT_A_COPY);
     }
 
     /// Where [EarlierPayments] may have it.
@@ -152,7 +166,7 @@ final class FormerKin {
     private void addLookalike(Origin kind) {
         AccountId from = sent.from();
         AccountId to = sent.to();
-        if (from == null || identity.instructionId().startsWith(NOT_A_COPY)) return;
+        if (from == null || saysItIsNoCopy(identity)) return;
         for (long number : to == null
                 ? List.of(EarlierPayments.ANY_ACCOUNT)
                 : List.of(to.number(), EarlierPayments.ACCEPTED_ACCOUNT)) {
@@ -163,11 +177,14 @@ final class FormerKin {
 
     /// Whether it or its original may have been paid by this switch, in any zone, or have been under way.
     private boolean mayBePaidBy(@Nullable CutOver cutOver) {
+        return mayBePaidBy(cutOver, firstDay());
+    }
+
+    private static boolean mayBePaidBy(@Nullable CutOver cutOver, LocalDate day) {
         return cutOver == null
                 || (!cutOver.isNone()
-                        && !firstDay()
-                                .isAfter(AgentRegister.dayOf(cutOver.timeMillis())
-                                        .plusDays(1)));
+                        && !day.isAfter(
+                                AgentRegister.dayOf(cutOver.timeMillis()).plusDays(1)));
     }
 
     /// The first day of an original. An earlier release left no mark of a missing date, so a dated copy may be of one

@@ -5,6 +5,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import meridian.gateway.iso.Agent;
 import meridian.gateway.iso.EarlierReleases;
 import meridian.gateway.iso.Identity;
@@ -16,8 +17,8 @@ import meridian.protocol.agent.CutOver;
 import meridian.protocol.roster.Bank;
 import org.jspecify.annotations.Nullable;
 
-/// What the releases up to 5.0.0 can have settled at one bank before version 4 of the rules. On a ledger that was
-/// founded on that version or a later one, it finds and holds nothing.
+/// What the releases up to 5.0.0 can have settled at one bank. Only [LostDates] is about version 4 of the rules, and
+/// all else about earlier ones. On a ledger that was founded on version 5, it finds and holds nothing.
 ///
 /// @param hasWon see [WonAgents]
 /// @param zone of a `CreDtTm` that has no offset, if it is known
@@ -40,7 +41,12 @@ public record Legacy(
 
     @Override
     public List<Kin> kinInIndex(Instruction sent) {
-        return mayHaveKin(sent) ? new FormerKin(sent, payers).inIndex() : List.of();
+        List<Kin> undated = LostDates.kinOf(sent, payers);
+        if (!mayHaveKin(sent)) return undated;
+        List<Kin> all = new FormerKin(sent, payers).inIndex();
+        return undated.isEmpty()
+                ? all
+                : Stream.concat(all.stream(), undated.stream()).toList();
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.concurrent.atomic.AtomicReference;
 import meridian.cli.cluster.Cluster;
 import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.BatchHeader;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /// A bank's connections to the nodes, around its gateway. It believes what they say of its chain.
 public final class DirectLine implements AutoCloseable {
     private final AtomicReference<@Nullable ChainHead> head = new AtomicReference<>();
+    private volatile long branch = BatchHeader.NO_BRANCH;
     private final Signer paymentKey;
     private final NetworkThreads threads;
     private final TlsNetwork network;
@@ -46,6 +48,11 @@ public final class DirectLine implements AutoCloseable {
         return head.get();
     }
 
+    /// What an opening must name, by the last answer.
+    public long branch() {
+        return branch;
+    }
+
     public void askForHead(Collection<Peer.Node> nodes, long epoch, long minHeight) {
         network.broadcast(nodes, new ClientMessage.Query(1, epoch, new Question.Head(minHeight)));
     }
@@ -56,6 +63,8 @@ public final class DirectLine implements AutoCloseable {
 
     private void hear(Message message) {
         if (!(message instanceof ClientMessage.Reply reply && reply.finding() instanceof Finding.Head found)) return;
+        var window = found.proof().summary().window();
+        if (window != null) branch = window.stamp().branch();
         ChainHead told = found.proof().state().head();
         head.updateAndGet(known -> known == null || told.sequence() > known.sequence() ? told : known);
     }

@@ -82,7 +82,8 @@ final class Rogue {
             ChainHead head = line.head();
             if (head == null) continue;
             if (head.opening().equals(awaited)) return streamAfter(head);
-            var opening = Batch.opening(domain, line.paymentKey(), conduct.bank(), head.opening(), nonce);
+            var opening =
+                    Batch.opening(domain, line.paymentKey(), conduct.bank(), head.opening(), nonce, line.branch());
             awaited = opening.hash();
             line.submit(members, opening);
         }

@@ -28,7 +28,7 @@ final class Camt {
             balance += change;
             String event = text(entry, "Prtry", "Cd").toLowerCase(Locale.ROOT);
             String[] place = text(entry, "AcctSvcrRef").split("/", -1);
-            String other = text(entry, change > 0 ? "DbtrAcct" : "CdtrAcct", "Othr", "Id");
+            String other = spellingOf(text(entry, change > 0 ? "DbtrAcct" : "CdtrAcct"));
             into.add(new Postings.Entry(
                     event,
                     Long.parseLong(place[0]),
@@ -43,7 +43,11 @@ final class Camt {
     }
 
     private static String accountOf(String statement) {
-        return text(statement, "Acct", "Othr", "Id");
+        return spellingOf(text(statement, "Acct"));
+    }
+
+    private static String spellingOf(String account) {
+        return text(account, "IBAN").isEmpty() ? text(account, "Othr", "Id") : text(account, "Nm");
     }
 
     private static long balance(String statement, String type, Postings postings) {
@@ -60,10 +64,11 @@ final class Camt {
     }
 
     private static UUID idOf(String entry) {
+        String uetr = text(entry, "UETR");
+        if (!uetr.isEmpty()) return UUID.fromString(uetr);
         String digits = text(entry, "Refs", "Prtry", "Ref");
         // As a gateway of release 3.0.0 gives it, during an upgrade.
         if (digits.isEmpty()) digits = text(entry, "TxId");
-        if (digits.isEmpty()) return UUID.fromString(text(entry, "UETR"));
         return new UUID(HexFormat.fromHexDigitsToLong(digits, 0, 16), HexFormat.fromHexDigitsToLong(digits, 16, 32));
     }
 }

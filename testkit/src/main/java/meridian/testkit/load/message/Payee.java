@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,11 @@ final class Payee implements BankSystem {
     private static final long SECOND = 1_000_000_000;
     private static final long POLL_PAUSE_NANOS = SECOND / 10;
     private static final int QUESTIONS_AT_ONCE = 4;
+
+    /// It keeps one poll open for so many offers a second.
+    private static final int OFFERS_OF_A_POLL = 2000;
+
+    private static final int MOST_POLLS = 8;
 
     private static final class Offer {
         final int payment;
@@ -51,13 +57,15 @@ final class Payee implements BankSystem {
         final Link link;
         final int bit;
         final Queue<Offer> decided = new ArrayDeque<>();
-        long ack;
-        boolean isPolling;
+        /// One for each poll that is not open just now.
+        final Queue<Long> acks = new ArrayDeque<>();
+
         long pollNanos = Long.MIN_VALUE;
 
-        Inbox(Link link, int position) {
+        Inbox(Link link, int position, int polls) {
             this.link = link;
             bit = 1 << position;
+            acks.addAll(Collections.nCopies(polls, 0L));
         }
     }
 
@@ -77,11 +85,12 @@ final class Payee implements BankSystem {
     private boolean isStopped;
     private volatile boolean isDone;
 
-    Payee(Scene scene, int bank, List<Link> links) {
+    Payee(Scene scene, int bank, List<Link> links, double offersPerSecond) {
         this.scene = scene;
         trace = scene.trace();
         books = new Books(scene, bank);
-        for (Link link : links) inboxes.add(new Inbox(link, inboxes.size()));
+        int polls = Math.clamp((long) Math.ceil(offersPerSecond / OFFERS_OF_A_POLL), 1, MOST_POLLS);
+        for (Link link : links) inboxes.add(new Inbox(link, inboxes.size(), polls));
     }
 
     @Override
@@ -95,7 +104,7 @@ final class Payee implements BankSystem {
         }
         for (Inbox inbox : inboxes) {
             inbox.link.tend();
-            if (!inbox.isPolling && now >= inbox.pollNanos && inbox.link.isFree()) poll(inbox);
+            while (!inbox.acks.isEmpty() && now >= inbox.pollNanos && inbox.link.isFree()) poll(inbox);
             while (!inbox.decided.isEmpty() && inbox.link.isFree()) answer(inbox);
         }
         askForOverdue(neverAsked, now);
@@ -104,17 +113,19 @@ final class Payee implements BankSystem {
     }
 
     private void poll(Inbox inbox) {
-        inbox.isPolling = true;
-        inbox.link.get("/v1/inbox?limit=" + PAGE + "&timeout_ms=1000&ack=" + inbox.ack, page -> {
+        long ack = inbox.acks.remove();
+        inbox.link.get("/v1/inbox?limit=" + PAGE + "&timeout_ms=1000&ack=" + ack, page -> {
             if (isStopped) return;
             long now = scene.nowNanos();
-            inbox.isPolling = false;
             inbox.pollNanos = now + Math.max(POLL_PAUSE_NANOS, Link.retryAfterNanos(page));
-            if (page == null || page.status().code() != 200) return;
-            inbox.ack = InboxMessage.readPage(page.content(), message -> {
+            if (page == null || page.status().code() != 200) {
+                inbox.acks.add(ack);
+                return;
+            }
+            inbox.acks.add(InboxMessage.readPage(page.content(), message -> {
                 if (message.type.equals(InboxMessage.OFFER)) offered(message, inbox, now);
                 else if (message.type.equals(InboxMessage.OUTCOME)) ended(message, now);
-            });
+            }));
             inbox.pollNanos = now;
             if (inbox.link.isFree()) poll(inbox);
         });

@@ -102,7 +102,8 @@ final class Systems implements AutoCloseable {
             if (lines.count() > 0) jobs.add(files(bank, lines, own));
             double offers = rate + perSecond(lines);
             var ofPayee = size(Math.min(offers / 4, MOST_OF_A_PAYEE / 2.0), Math.min(offers, MOST_OF_A_PAYEE));
-            jobs.add(new Job(offers * WORK_OF_A_PAYEE, thread -> new Payee(scene, bank, links(thread, own, ofPayee))));
+            jobs.add(new Job(
+                    offers * WORK_OF_A_PAYEE, thread -> new Payee(scene, bank, links(thread, own, ofPayee), offers)));
         });
         jobs.sort(Comparator.comparingDouble(Job::work).reversed());
         return jobs;

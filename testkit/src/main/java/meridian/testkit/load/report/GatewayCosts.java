@@ -7,14 +7,14 @@ import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import tools.jackson.databind.node.ObjectNode;
 
-/// The CPU that the gateway processes used in the measured period, by their own metrics.
+/// The CPU and the heap that the gateway processes used in the measured period, by their own metrics.
 ///
 /// @param processes none, unless every process could be read before and after, since a part would flatter them
 public record GatewayCosts(List<Usage> processes, double seconds) {
     public static final GatewayCosts UNKNOWN = new GatewayCosts(List.of(), 0);
 
     /// One process, with the names of the banks that it serves as writer or as spare.
-    public record Usage(Set<String> banks, double cpuSeconds) {}
+    public record Usage(Set<String> banks, double cpuSeconds, double allocatedBytes) {}
 
     /// The largest bank's figure is that of its processes, for the payments of all banks that share them.
     ///
@@ -37,11 +37,14 @@ public record GatewayCosts(List<Usage> processes, double seconds) {
         int[] theirs = IntStream.range(0, banks.size())
                 .filter(bank -> some.stream().anyMatch(process -> process.banks.contains(banks.get(bank))))
                 .toArray();
+        double payments = IntStream.of(theirs).mapToDouble(served).sum();
         putCpu(
                 json.put("processes", some.size()).put("banks", theirs.length),
                 some.stream().mapToDouble(Usage::cpuSeconds).sum(),
                 seconds,
-                IntStream.of(theirs).mapToDouble(served).sum());
+                payments);
+        double bytes = some.stream().mapToDouble(Usage::allocatedBytes).sum();
+        if (payments > 0 && bytes > 0) json.put("allocated_kb_per_payment", Math.round(bytes / payments / 1000));
     }
 
     public static void putCpu(ObjectNode json, double cpuSeconds, double seconds, double payments) {

@@ -12,14 +12,21 @@ import meridian.protocol.stage.StageTotals;
 /// What a benchmark takes from one process's `/metrics`. A gateway process's banks are added up.
 ///
 /// @param startSeconds when the process began, and its counters with it
+/// @param allocatedBytes zero for a release that does not count them
 /// @param viewChanges by cause
-public record Scrape(double startSeconds, double cpuSeconds, StageTotals stages, Map<String, Long> viewChanges) {
+public record Scrape(
+        double startSeconds,
+        double cpuSeconds,
+        double allocatedBytes,
+        StageTotals stages,
+        Map<String, Long> viewChanges) {
     private static final Pattern SAMPLE = Pattern.compile("(?m)^(\\w+)(\\{.*})? (\\S+)$");
     private static final Pattern LABEL = Pattern.compile("\\b(?:stage|cause)=\"(\\w+)\"");
 
     public static Scrape parse(String metrics) {
         double startSeconds = 0;
         double cpuSeconds = 0;
+        double allocatedBytes = 0;
         long operations = 0;
         var seconds = new EnumMap<Stage, Double>(Stage.class);
         var viewChanges = new TreeMap<String, Long>();
@@ -27,6 +34,7 @@ public record Scrape(double startSeconds, double cpuSeconds, StageTotals stages,
             switch (sample.group(1)) {
                 case "process_start_time_seconds" -> startSeconds = valueOf(sample);
                 case "process_cpu_time_ns_total" -> cpuSeconds = valueOf(sample) / 1e9;
+                case "meridian_heap_allocated_bytes_total" -> allocatedBytes = valueOf(sample);
                 case "meridian_stage_operations_total", "meridian_gateway_stage_operations_total" ->
                     operations += Math.round(valueOf(sample));
                 case "meridian_stage_seconds_total", "meridian_gateway_stage_seconds_total" -> {
@@ -39,7 +47,7 @@ public record Scrape(double startSeconds, double cpuSeconds, StageTotals stages,
                 default -> {}
             }
         }
-        return new Scrape(startSeconds, cpuSeconds, new StageTotals(operations, seconds), viewChanges);
+        return new Scrape(startSeconds, cpuSeconds, allocatedBytes, new StageTotals(operations, seconds), viewChanges);
     }
 
     private static double valueOf(Matcher sample) {
@@ -56,7 +64,12 @@ public record Scrape(double startSeconds, double cpuSeconds, StageTotals stages,
         if (startSeconds != earlier.startSeconds) return this;
         var changes = new TreeMap<>(viewChanges);
         changes.replaceAll((cause, count) -> count - earlier.viewChanges.getOrDefault(cause, 0L));
-        return new Scrape(startSeconds, cpuSeconds - earlier.cpuSeconds, stages.since(earlier.stages), changes);
+        return new Scrape(
+                startSeconds,
+                cpuSeconds - earlier.cpuSeconds,
+                allocatedBytes - earlier.allocatedBytes,
+                stages.since(earlier.stages),
+                changes);
     }
 
     long allViewChanges() {

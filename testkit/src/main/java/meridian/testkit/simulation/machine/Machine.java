@@ -18,6 +18,7 @@ public final class Machine {
     private final Scheduler scheduler;
     private final Dice dice;
     private final Processor processor;
+    private long busyTickNanos;
     private long clockErrorMillis;
     private long clockStepMillis;
     private long taskNanos = USUAL_TASK_NANOS;
@@ -69,6 +70,15 @@ public final class Machine {
     /// Makes every task take this long, so that a loop can fall behind its mailbox.
     public void setTaskCost(Duration cost) {
         taskNanos = Math.max(USUAL_TASK_NANOS, cost.toNanos());
+    }
+
+    /// Has its loops say that their process is busy: see [meridian.protocol.port.Loop#busyTickNanos].
+    public void setBusyTick(Duration tick) {
+        busyTickNanos = tick.toNanos();
+    }
+
+    long busyTickNanos() {
+        return busyTickNanos;
     }
 
     public void restoreSpeed() {

@@ -53,6 +53,11 @@ final class SimLoop implements Loop {
         return process.machine().unsteppedNanos();
     }
 
+    @Override
+    public long busyTickNanos() {
+        return process.machine().busyTickNanos();
+    }
+
     /// Takes a task that lasts this long.
     void holdUp(long nanos) {
         post(() -> busyUntilNanos = scheduler.nowNanos() + nanos);

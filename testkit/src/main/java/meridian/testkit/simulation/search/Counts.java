@@ -48,6 +48,10 @@ public record Counts(Map<Measure, Long> values) {
         /// In the plot of the window.
         COPIES_DECLINED(Long::sum),
         ACCEPTANCES_TOO_OLD(Long::sum),
+        /// In the plot of rivals, where every payer does its duties.
+        RIVALS_DECLINED(Long::sum),
+        RIVALS_TOO_OLD(Long::sum),
+        OLD_ACCEPTANCES_PAID_LATER(Long::sum),
         EPOCH_CHANGES(Long::sum),
         SWAPS(Long::sum),
         /// Those among them that only spread the seats.

@@ -4,7 +4,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 import meridian.protocol.genesis.FifthRules;
-import meridian.protocol.genesis.Genesis;
+import meridian.protocol.genesis.FourthRules;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Switch;
 import meridian.testkit.simulation.search.fork.ForkRun;
@@ -26,7 +26,9 @@ public enum Plot {
     FIFTH,
     /// A ceremony under that version.
     BRANCHES,
-    WINDOW;
+    WINDOW,
+    /// Payments by message under that version, and across the switch to it.
+    RIVALS;
 
     /// Runs a seed to its end.
     ///
@@ -39,7 +41,7 @@ public enum Plot {
                 yield explaining(seed, run.consortium(), run::play);
             }
             case CEREMONY, BRANCHES -> {
-                var run = new CeremonyRun(seed, this == CEREMONY ? Genesis.LATEST_RULES : FifthRules.VERSION);
+                var run = new CeremonyRun(seed, this == CEREMONY ? FourthRules.VERSION : FifthRules.VERSION);
                 yield explaining(seed, run.consortium(), run::play);
             }
             case OPENINGS -> {
@@ -64,6 +66,10 @@ public enum Plot {
             }
             case WINDOW -> {
                 var run = new WindowRun(seed);
+                yield explaining(seed, run.consortium(), run::play);
+            }
+            case RIVALS -> {
+                var run = new RivalsRun(seed);
                 yield explaining(seed, run.consortium(), run::play);
             }
             case SEATS -> {

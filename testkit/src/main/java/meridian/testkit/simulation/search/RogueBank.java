@@ -54,7 +54,14 @@ final class RogueBank {
     private void misbehave() {
         if (dice.chance(0.2)) head = consortium.chain().headOf(gateway.bank());
         Batch batch = switch (sent.isEmpty() ? 0 : dice.nextInt(12)) {
-            case 0 -> Batch.opening(consortium.domain(), gateway.key(), gateway.bank(), head.opening(), randomHash());
+            case 0 ->
+                Batch.opening(
+                        consortium.domain(),
+                        gateway.key(),
+                        gateway.bank(),
+                        head.opening(),
+                        randomHash(),
+                        consortium.chain().membership().branch());
             case 1 -> dice.pick(sent);
             case 2 -> sign(new SigningDomain(randomHash(), consortium.domain().scheme()), gateway.bank(), head);
             case 3 -> sign(consortium.domain(), 0, consortium.chain().headOf(0));

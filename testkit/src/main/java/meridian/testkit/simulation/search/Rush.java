@@ -60,7 +60,8 @@ final class Rush {
         boolean stalled = applied.sequence() == appliedSequence;
         appliedSequence = applied.sequence();
         if (appliedSequence == 0) {
-            submit(Batch.opening(consortium.domain(), gateway.key(), gateway.bank(), Hash.ZERO, Hash.ZERO));
+            long branch = consortium.chain().membership().branch();
+            submit(Batch.opening(consortium.domain(), gateway.key(), gateway.bank(), Hash.ZERO, Hash.ZERO, branch));
             return;
         }
         unapplied.removeIf(batch -> batch.header().sequence() <= appliedSequence);

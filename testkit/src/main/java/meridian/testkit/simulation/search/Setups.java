@@ -27,8 +27,9 @@ final class Setups {
 
     private Setups() {}
 
+    /// A fifth of the ledgers are on the previous version of the rules, as one is until its banks switch.
     static Consortium draw(long seed, Dice dice, int extraBanks, boolean startsCold) {
-        return draw(seed, dice, Genesis.LATEST_RULES, extraBanks, startsCold);
+        return draw(seed, dice, Genesis.LATEST_RULES - (seed % 5 == 0 ? 1 : 0), extraBanks, startsCold);
     }
 
     static Consortium draw(long seed, Dice dice, int rules, int extraBanks, boolean startsCold) {

@@ -45,6 +45,7 @@ class SeedsTest {
         assertLongEnough(result.passed());
         assertTrue(result.passed().get(Measure.OFFERS_PAID) > 0, "banks would also agree if no offer were paid");
         assertTrue(result.passed().get(Measure.COPIES_DECLINED) > 0);
+        assertTrue(result.passed().get(Measure.RIVALS_DECLINED) > 0);
     }
 
     @ParameterizedTest

@@ -1,0 +1,2 @@
+/// Whether a bank has signed off for maintenance.
+package meridian.gateway.presence;

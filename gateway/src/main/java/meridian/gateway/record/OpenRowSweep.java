@@ -1,0 +1,126 @@
+package meridian.gateway.record;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import meridian.client.core.Gateway;
+import meridian.gateway.iso.SaltKeys;
+import meridian.gateway.iso.Seal;
+import meridian.gateway.iso.Verdict;
+import meridian.gateway.letter.Ticket;
+import meridian.gateway.store.Fate;
+import meridian.gateway.store.Fates;
+import meridian.protocol.operation.Outcome;
+import meridian.protocol.proof.Receipt;
+
+/// Finds the rejections that no running payment will tell of, as when its gateway was killed or a restart ceremony has
+/// voided the row's. It goes round the rows that have long been open. One thread runs it, which may wait for the disk.
+final class OpenRowSweep {
+    private static final int ROWS_AT_ONCE = 2_000;
+    /// Each may cost a letter to its payer, or a receipt.
+    private static final int QUESTIONS_AT_ONCE = 200;
+    /// An offer with a later deadline waits in a queue, whose gateway tells of its end.
+    private static final long NEAR_MS = 120_000;
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+    private static final Verdict UNDER_ANOTHER_REF = Verdict.rejected("AM05", Fate.UNDER_ANOTHER_REF);
+
+    private final Gateway gateway;
+    private final RecordTables record;
+    private final PaymentLog log;
+    private final SaltKeys keys;
+    private final Function<Ticket, CompletableFuture<Optional<Fate>>> fates;
+    private RowKey position = RowKey.before(RowKey.Stage.OPEN, 0);
+
+    /// @param gateway until its next restart ceremony
+    /// @param fates asks what has become of an offer to this bank
+    OpenRowSweep(
+            Gateway gateway,
+            RecordTables record,
+            PaymentLog log,
+            SaltKeys keys,
+            Function<Ticket, CompletableFuture<Optional<Fate>>> fates) {
+        this.gateway = gateway.withNoCaller();
+        this.record = record;
+        this.log = log;
+        this.keys = keys;
+        this.fates = fates;
+    }
+
+    /// Completes once the next rows have had their answers, or have failed to.
+    CompletableFuture<?> step(OutcomeReading.Reach reach) {
+        var rows = new ArrayList<RecordTables.Stored>();
+        record.walk(position, true, stored -> rows.add(stored) && rows.size() < ROWS_AT_ONCE);
+        BitSet used = usedAmong(rows);
+        var questions = new ArrayList<CompletableFuture<?>>();
+        int next = 0;
+        for (; next < rows.size() && questions.size() < QUESTIONS_AT_ONCE; next++) {
+            RecordRow row = rows.get(next).row();
+            if (row.subject().isSent() && !used.get(next)) continue;
+            for (RecordFact.Text text :
+                    record.textsOf(row, false).stream().limit(1).toList()) {
+                if (row.subject().isSent()) questions.add(askLedger(text));
+                else if (text.isOffer() && text.deadlineMs() < reach.feedMs() + NEAR_MS)
+                    questions.add(askPayer(text, reach.height()));
+            }
+        }
+        boolean isAtTheEnd = next == rows.size() && rows.size() < ROWS_AT_ONCE;
+        position = isAtTheEnd
+                ? RowKey.before(RowKey.Stage.OPEN, 0)
+                : rows.get(next - 1).key();
+        return CompletableFuture.allOf(questions.toArray(CompletableFuture<?>[]::new));
+    }
+
+    private BitSet usedAmong(List<RecordTables.Stored> rows) {
+        if (rows.stream().noneMatch(each -> each.row().subject().isSent())) return new BitSet();
+        List<UUID> ids = rows.stream().map(each -> each.row().subject().id()).toList();
+        return gateway.knownAmong(ids, PATIENCE)
+                .exceptionally(_ -> new BitSet())
+                .completeOnTimeout(new BitSet(), 2 * PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    /// @param height through which the feed had left its row open. A credit below that has a short seal, which no
+    ///     gateway signs any more, and so a row of its own
+    private CompletableFuture<?> askPayer(RecordFact.Text text, long height) {
+        return fates.apply(text.ticket(gateway.bank()))
+                .thenAccept(found -> found.ifPresent(fate -> {
+                    int restarts = gateway.lineage().restarts();
+                    if (!fate.isCredit()) log.offerEnded(fate, restarts);
+                    else if (fate.height() <= height)
+                        log.rejected(text.subject(), UNDER_ANOTHER_REF, fate.height(), fate.index(), restarts, true);
+                }));
+    }
+
+    private CompletableFuture<?> askLedger(RecordFact.Text text) {
+        return gateway.known(text.subject().id(), PATIENCE)
+                .thenCompose(known -> known.filter(answer -> answer.status().isCertified())
+                        .map(answer -> gateway.receiptAt(answer.height(), answer.index(), PATIENCE)
+                                .thenAccept(receipt -> weigh(text, receipt)))
+                        .orElse(completedFuture(null)));
+    }
+
+    /// Its own transfer that has applied is left to the feed.
+    private void weigh(RecordFact.Text text, Receipt used) {
+        if (!used.operation().id().equals(text.subject().id())) return;
+        boolean isOusted = text.ticket(gateway.bank()).isOustedBy(used.operation());
+        if (!isOusted && used.outcome() == Outcome.APPLIED) return;
+        Verdict verdict = isOusted
+                ? Fates.ID_REUSED
+                : Verdict.ofUnpaid(used, new Seal(text.seal(), "", keys.maskOf(text.seal())));
+        log.rejected(
+                text.subject(),
+                verdict,
+                used.proof().height(),
+                used.proof().index(),
+                gateway.lineage().restarts(),
+                false);
+    }
+}
