@@ -3,26 +3,34 @@ import { z } from "zod";
 import { shaped } from "../wire/json.js";
 
 const statusSchema = z.object({
-  /** The ledger's. It is missing if a verdict or a request names no single payment. */
+  /** The ledger's. It is missing if a verdict or a request names no single payment, or a return's is not found yet. */
   id: z.string().optional(),
-  status: z.enum(["ACSC", "RJCT", "PDNG"]),
+  status: z.enum(["ACSC", "RJCT", "PDNG", "ALREADY_PAID"]),
   code: z.string().optional(),
   reason: z.string().optional(),
   /** The salt for the bank that pays, and the offer's `ref` for the other. */
   servicerRef: z.string().optional(),
   height: z.bigint().optional(),
+  /** The place of what has paid under this id, or of a transaction like this one. An `ACSC` has none. */
+  paidAt: z.object({ height: z.bigint(), index: z.bigint() }).optional(),
   /** As the payee's bank signed it, in Base64. Only the call that heard it has it. */
   verdict: z.string().optional(),
   /** The id of a return's text, if that points to `id`. Its proof needs both. */
   pointer: z.string().optional(),
 });
 
-/** What a pacs.002 says of one transaction. `ACSC` and `RJCT` are final. */
+/**
+ * What a pacs.002 says of one transaction. `ACSC` and `RJCT` are final. `ALREADY_PAID` is neither: its id, or a transaction
+ * like it, has paid at `paidAt`, and no resend changes that. Look that payment up before you refund anything or use a new id.
+ */
 export type PaymentStatus = z.output<typeof statusSchema>;
+
+const PAID_NOTE =
+  /<AddtlInf>(?:this id has already applied|one like it has paid this amount|its UETR has paid) at (\d+)\/(\d+)/;
 
 /**
  * Reads only a gateway's own pacs.002, which has no prefixes, and only fields that hold no text of a user's. After the
- * transactions comes an `RJCT` with `not_handled` for each message that was not sent.
+ * transactions comes a `PDNG` with `not_handled` for each message that was not sent.
  */
 export function statusesIn(report: string): PaymentStatus[] {
   return ["TxInfAndSts", "OrgnlGrpInfAndSts"]
@@ -30,11 +38,18 @@ export function statusesIn(report: string): PaymentStatus[] {
     .map((part) => {
       const field = (name: string) => new RegExp(`<${name}>([^<]*)<`).exec(part)?.[1];
       const height = field("ClrSysRef")?.split("/")[0];
+      const status = field("TxSts") ?? field("GrpSts");
+      const reason = field("AddtlInf");
+      const [, paidHeight, paidIndex] = (status !== "ACSC" && PAID_NOTE.exec(part)) || [];
+      const paidAt = paidHeight && paidIndex ? { height: BigInt(paidHeight), index: BigInt(paidIndex) } : undefined;
+      // With that reason it is this very text, and must be sent again.
+      const isAlreadyPaid = paidAt !== undefined && reason !== "message_not_saved";
       return shaped(statusSchema, {
         id: field("StsId")?.replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-"),
-        status: field("TxSts") ?? field("GrpSts"),
-        code: field("Cd"),
-        reason: field("AddtlInf"),
+        status: isAlreadyPaid ? "ALREADY_PAID" : status,
+        code: isAlreadyPaid ? undefined : field("Cd"),
+        reason,
+        ...(paidAt && { paidAt }),
         servicerRef: field("AcctSvcrRef"),
         height: height === undefined ? undefined : BigInt(height),
         verdict: field("Vrdct"),

@@ -27,6 +27,10 @@ const outcomeSchema = z.object({
   type: z.literal("pacs.002"),
   code: z.string().optional(),
   reason: z.string().optional(),
+  /** It was paid with no verdict. Unless an offer had its `ref`, no message comes, so credit its `account`. */
+  unasked: z.boolean().optional(),
+  /** With the reason `unreadable_message`, what came in place of its message. No seal proves it. Keep it for a person. */
+  letter: z.string().optional(),
 });
 
 const messageSchema = z.discriminatedUnion("type", [
@@ -80,12 +84,15 @@ export type OfferOutcome = z.output<typeof outcomeSchema>;
 
 export type InboxMessage = z.output<typeof messageSchema>;
 
-/** The answer to a message. Until it `isFinal`, send the same bytes again, unless the reason is `id_expired`. */
+/**
+ * The answer to a message. Until it `isFinal`, send the same bytes again. That does not change an `ALREADY_PAID`, or the
+ * reasons `id_expired` and `not_handled`.
+ */
 export interface Sent {
   isFinal: boolean;
   /** Whether each transaction is final or `queued`. One that is queued goes without being sent again. */
   isTaken: boolean;
-  /** One for each transaction, and then an `RJCT` with `not_handled` for each message of another type beside a pacs.008. */
+  /** One for each transaction, and then a `PDNG` with `not_handled` for each message of another type beside a pacs.008. */
   statuses: PaymentStatus[];
   /** In place of those, for a camt.056 or a camt.029. */
   delivery?: z.output<typeof deliverySchema>;
@@ -150,7 +157,7 @@ export class Messages {
     const statuses = statusesIn(text);
     check(statuses.length > 0, "the answer is no status report");
     for (const { height } of statuses) this.#link.told(height ?? 0n);
-    const open = statuses.filter(({ status }) => status === "PDNG");
+    const open = statuses.filter(({ status }) => status !== "ACSC" && status !== "RJCT");
     return { isFinal: open.length === 0, isTaken: open.every(({ reason }) => reason === "queued"), statuses, text };
   }
 
@@ -299,7 +306,7 @@ export class Messages {
 
   /** The payer's, for a final status of a message with one transaction. `meridian message prove` takes a bulk. */
   async proofOfSent(xml: string, { id, status, servicerRef = "", verdict, pointer }: PaymentStatus): Promise<string> {
-    check(id !== undefined && status !== "PDNG", "this transaction has no final status");
+    check(id !== undefined && (status === "ACSC" || status === "RJCT"), "this transaction has no final status");
     const receipt = parseJson((await this.#link.receipt(id)).file);
     const signed = verdict === undefined ? {} : { verdict, roster: await this.#link.read("roster/proof") };
     const pointed = pointer === undefined ? {} : { pointer: parseJson((await this.#link.receipt(pointer)).file) };

@@ -86,7 +86,7 @@ export async function payByMessage(payer: Gateway, payee: Gateway, verify: (proo
     mixed.statuses.map(({ status, reason }) => [status, reason]),
     [
       ["ACSC", undefined],
-      ["RJCT", "not_handled"],
+      ["PDNG", "not_handled"],
     ],
   );
 

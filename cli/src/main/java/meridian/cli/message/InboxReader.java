@@ -25,9 +25,10 @@ import meridian.gateway.sdk.InboxMessage;
 import meridian.gateway.sdk.Messages;
 import meridian.protocol.json.Json;
 import meridian.transport.process.DurableFiles;
+import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
 
-/// Takes a bank's inbox from all its gateways at once. A message is on the disk before it is answered or acknowledged.
+/// Reads a bank's inbox from all its gateways at once. A message is on the disk before it is answered or acknowledged.
 final class InboxReader {
     static final List<String> COLUMNS = List.of(
             "type", "ref", "from", "id", "amount", "account", "status", "code", "reason", "deadline", "original_id");
@@ -40,6 +41,7 @@ final class InboxReader {
     private final Path folder;
     private final @Nullable Function<String, byte[]> verdict;
     private final @Nullable Duration wait;
+    private final boolean acknowledges;
     private final long startNanos = System.nanoTime();
     private final CsvOutput out = table();
 
@@ -54,7 +56,10 @@ final class InboxReader {
 
     /// @param verdict gives the pacs.002 for an offer's `ref`, or is null if offers are left to others
     /// @param wait for the first message, or null to go on for ever
-    InboxReader(Path folder, @Nullable Function<String, byte[]> verdict, @Nullable Duration wait) {
+    /// @param acknowledges false for a look, after which the bank's own system still gets every message
+    InboxReader(
+            Path folder, @Nullable Function<String, byte[]> verdict, @Nullable Duration wait, boolean acknowledges) {
+        this.acknowledges = acknowledges;
         this.folder = folder;
         this.verdict = verdict;
         this.wait = wait;
@@ -108,7 +113,8 @@ final class InboxReader {
                 }
             } while (!isOver());
             // This acknowledges the last page. What it brings comes again.
-            if (!isDown) gateway.inbox(ack, Duration.ZERO).messages().forEach(this::keep);
+            if (acknowledges && !isDown)
+                gateway.inbox(ack, Duration.ZERO).messages().forEach(this::keep);
             return true;
         } catch (RuntimeException e) {
             fail();
@@ -128,11 +134,12 @@ final class InboxReader {
                 Terminal.note(Causes.describe(e));
             }
         }
-        return page.ack();
+        return acknowledges ? page.ack() : 0;
     }
 
     private synchronized void keep(InboxMessage message) {
-        String name = nameOf(message.ref(), message.type());
+        // A letter that could not be read comes in an outcome, which an ordinary one must not replace.
+        String name = nameOf(message.ref(), message.json().has("letter") ? "unreadable" : message.type());
         if (message.isOutcome()) answered.remove(message.ref());
         if (seen.contains(name)) return;
         store(folder.resolve(name + ".xml"), message.xml().getBytes(UTF_8));
@@ -148,7 +155,7 @@ final class InboxReader {
     /// A repeat must not harm the copy that was acknowledged, and a new file's name must outlive a power loss too.
     private static void store(Path file, byte[] content) {
         try {
-            DurableFiles.replaceAmongOthers(file, content);
+            DurableFiles.replaceAmongOthers(file, content, SecretFiles.ownerOnly());
         } catch (IOException e) {
             throw new CommandFailure(file + " could not be written whole: " + Causes.describe(e), e);
         }

@@ -39,6 +39,8 @@ import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.Amount;
 import meridian.protocol.proof.Verifier;
+import meridian.protocol.wire.MalformedException;
+import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -151,28 +153,40 @@ public final class MessageCommand extends CommandGroup {
         requireFinal(print(sent));
     }
 
-    /// A resend gets no verdict, so its proof must not replace one that has it.
+    /// A resend gets no verdict, and a respelled one gets no salt. Its proof must not replace a better one.
     private static void write(Map<UUID, JsonNode> proofs, Sent sent, Path folder) throws IOException {
         for (var proof : proofs.entrySet()) {
             Path file = folder.resolve(proof.getKey() + ".json");
-            boolean isLess = !proof.getValue().has("verdict")
-                    && Files.exists(file)
-                    && Files.readString(file).contains("\"verdict\"");
-            if (!isLess) OutputFiles.write(file, Json.toBytes(proof.getValue()));
+            if (PaymentProof.weightOf(proof.getValue()) >= weightOf(file))
+                OutputFiles.write(file, Json.toBytes(proof.getValue()));
+            else Terminal.note(file + " proves more than this answer does, and is kept");
         }
         if (proofs.size() < sent.statuses().size()) Terminal.note("Only a transaction whose id is used up has a proof");
     }
 
+    /// What is missing or is no proof may be replaced.
+    private static int weightOf(Path file) throws IOException {
+        try {
+            return Files.exists(file) ? PaymentProof.weightOf(Json.parse(Files.readAllBytes(file))) : 0;
+        } catch (MalformedException _) {
+            return 0;
+        }
+    }
+
     @Command(
             name = "inbox",
-            description = "Wait for messages from other banks, store each as XML and as JSON, and list them.")
+            description = "Wait for messages from other banks, store each as XML and as JSON, and list them. With no"
+                    + " option that takes them, the bank's own system still gets each.")
     void inbox(
             @Mixin Side side,
             @Option(names = "--out", paramLabel = "DIR", description = "Where to store them (default: inbox-BANK).")
                     @Nullable
                     Path out,
-            @Option(names = "--follow", description = "Keep waiting for more, through any outage.") boolean follow,
-            @Option(names = "--accept", description = "Wait for an offer, accept each, and wait for its outcome.")
+            @Option(names = "--take", description = "Acknowledge them, so that no other reader gets them.")
+                    boolean takes,
+            @Option(names = "--follow", description = "Take them, and keep waiting for more, through any outage.")
+                    boolean follow,
+            @Option(names = "--accept", description = "Take them, accept each offer, and wait for one's outcome.")
                     boolean accepts,
             @Option(names = "--reject", paramLabel = "CODE", description = "The same, but reject each.") @Nullable
                     String code)
@@ -185,10 +199,10 @@ public final class MessageCommand extends CommandGroup {
         }
         Cluster cluster = side.dir.open();
         List<Entry> gateways = side.gateways(cluster);
-        Path folder = Files.createDirectories(
-                out != null ? out : Path.of("inbox-" + gateways.getFirst().bank()));
+        Path folder = out != null ? out : Path.of("inbox-" + gateways.getFirst().bank());
+        SecretFiles.createFolder(folder);
         try (var http = new ClusterHttp(cluster)) {
-            new InboxReader(folder, verdict, follow ? null : side.timeout())
+            new InboxReader(folder, verdict, follow ? null : side.timeout(), takes || follow || verdict != null)
                     .read(gateways.stream()
                             .map(gateway -> new Messages(OverHttp.briefly(http, gateway)))
                             .toList());
@@ -290,7 +304,8 @@ public final class MessageCommand extends CommandGroup {
     static Sent print(Sent sent) {
         var table = new CsvOutput(Terminal.out(), "id", "status", "code", "reason", "height", "index");
         for (Sent.Status each : sent.statuses()) {
-            String[] position = (each.position().isEmpty() ? "/" : each.position()).split("/", -1);
+            String place = each.isAlreadyPaid() ? each.paidAt() : each.position();
+            String[] position = (place.isEmpty() ? "/" : place).split("/", -1);
             table.row(each.id(), each.status(), each.code(), each.reason(), position[0], position[position.length - 1]);
         }
         return sent;
@@ -307,6 +322,11 @@ public final class MessageCommand extends CommandGroup {
     }
 
     private static void requireFinal(Sent sent) {
+        for (Sent.Status each : sent.statuses()) {
+            if (each.isAlreadyPaid())
+                throw new CommandFailure("this id, or a transaction like it, has paid at " + each.paidAt() + " ("
+                        + each.reason() + "); look that up before you refund anything or use a new id");
+        }
         for (Sent.Status each : sent.statuses()) {
             if (each.isNotHandled())
                 throw new CommandFailure(

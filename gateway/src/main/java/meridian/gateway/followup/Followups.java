@@ -63,7 +63,7 @@ public final class Followups {
                 .tryHold(cuttings)
                 .map(call::begin)
                 .orElseGet(() -> completedFuture(returns.stream()
-                        .map(each -> Settlement.uncertified(each.id(), Status.REFUSED, Reasons.OVERLOADED))
+                        .map(each -> Settlement.uncertified(each.idSoFar(), Status.REFUSED, Reasons.OVERLOADED))
                         .toList()));
     }
 

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import meridian.client.UnavailableException;
 import meridian.gateway.iso.Gist;
 import meridian.gateway.iso.IdentifierCheck;
+import meridian.gateway.iso.Ids;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Original;
 import meridian.gateway.iso.Seal;
@@ -46,11 +47,16 @@ record Originals(FactSheet sheet, int bank, Genesis genesis, AgentView view) {
 
     /// The credits to this bank that it may mean, at the newest height.
     List<Leg> creditsOf(Original quoted) {
-        return legsOf(
-                quoted,
-                (ids, isTxId) -> inFeed(quoted, ids, isTxId).stream()
-                        .filter(leg -> leg.isPaid() && leg.payee() == bank)
-                        .toList());
+        Source credited = (ids, isTxId) -> inFeed(quoted, ids, isTxId).stream()
+                .filter(leg -> leg.isPaid() && leg.payee() == bank)
+                .toList();
+        List<Leg> found = legsOf(quoted, credited);
+        if (!found.isEmpty() || quoted.id() == null) return found;
+        // Its UETR finds nothing, but its place may.
+        return quoted.placeInLedger().stream()
+                .flatMap(place -> at(place, credited).stream())
+                .map(leg -> leg.inDoubt(Obstacle.CONFLICTING_IDENTIFIERS))
+                .toList();
     }
 
     /// Those that it would mean with its stamp in another zone. They are in doubt: each may have been returned by this
@@ -74,10 +80,25 @@ record Originals(FactSheet sheet, int bank, Genesis genesis, AgentView view) {
         List<Leg> byText = both.getLast();
         // A UETR that finds nothing may be of a payment whose copy has paid without it.
         Stream<Leg> further = byText.stream().filter(leg -> id == null || (direct.isEmpty() && leg.isPaid()));
+        UUID beside = idOfTheLedgerBeside(quoted, source);
+        List<Leg> byIdBeside = beside == null ? List.of() : source.under(List.of(beside), false);
         return checked(
-                Leg.distinct(Stream.concat(direct.stream(), further)
-                        .map(leg -> weighed(leg, quoted, derived.isEmpty() ? null : byText))),
+                Leg.distinct(Stream.of(direct.stream(), further, byIdBeside.stream())
+                        .flatMap(legs -> legs)
+                        .map(leg -> beside == null || leg.id().equals(beside)
+                                ? weighed(leg, quoted, derived.isEmpty() ? null : byText)
+                                : leg.inDoubt(Obstacle.CONFLICTING_IDENTIFIERS))),
                 quoted);
+    }
+
+    /// Null if it has no [Original#idBeside], or that is its sender's own: an id of no kind that the ledger makes,
+    /// under
+    /// which this bank knows nothing.
+    private @Nullable UUID idOfTheLedgerBeside(Original quoted, Source source) {
+        UUID id = quoted.idBeside();
+        if (id == null || Ids.mayBeDerived(id)) return id;
+        List<UUID> ids = List.of(id);
+        return inFeed(quoted, ids, false).isEmpty() && source.under(ids, false).isEmpty() ? null : id;
     }
 
     /// @param byText null if the quote has too little to look for

@@ -3,6 +3,7 @@ package meridian.gateway.followup;
 import static java.util.Objects.requireNonNull;
 
 import java.util.UUID;
+import meridian.client.Answer;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.gateway.followup.ReturnFit.Fitted;
@@ -11,6 +12,7 @@ import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Return;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Stored;
+import meridian.gateway.iso.Verdict;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param bank the name of the one that returns
 /// @param text the return as it was sent
-record ReturnMachine(String bank, Return text, long amount) {
+/// @param isRepeat whether an earlier row of its request has its id. It then only looks at that id, and writes
+///     nothing: its content may count that row, and no message that holds it alone would open such a seal
+record ReturnMachine(String bank, Return text, long amount, boolean isRepeat) {
     /// A claim that has been first for this long is taken to have lost its gateway, and its id is cancelled.
     private static final long ABANDONED_MS = 7_000;
 
@@ -100,12 +104,11 @@ record ReturnMachine(String bank, Return text, long amount) {
                 state instanceof Claiming(Fitted fit, Vigil _)
                         ? new Step(state, rank(fit))
                         : new Step(new Finding(), new Find());
-            case Found(ReturnFit.NeedsPointer(UUID from, UUID to)) ->
-                unlessLate(state, new Write(Stored.pointer(from, to)), now);
+            case Found(ReturnFit.NeedsPointer(UUID from, UUID to)) -> write(state, Stored.pointer(from, to), now);
+            case Found(ReturnFit.BesideItsLike(UUID id, ClaimRow.Held held)) -> held(id, held);
             case Found(ReturnFit.Untold(UUID id)) ->
                 finish(Settlement.uncertified(id, Status.PENDING, Settlement.NOT_SAVED));
-            case Found(Fitted fit) ->
-                fit.needsClaim() ? new Step(new Claiming(fit, null), rank(fit)) : settle(fit, fit.obstacle());
+            case Found(Fitted fit) -> found(fit);
             case Ranked(ClaimRow.Standing standing) -> ranked((Claiming) state, standing, now);
             case Settled(Settlement settled) -> settled(state, settled);
             case WasKept _ ->
@@ -125,12 +128,30 @@ record ReturnMachine(String bank, Return text, long amount) {
 
     UUID idIn(State state) {
         return switch (state) {
-            case Queued _, Finding _ -> text.id();
+            case Queued _, Finding _ -> text.idSoFar();
             case Claiming(Fitted fit, Vigil _) -> fit.sent().id();
-            case Paying(Fitted fit) -> fit.sent().id();
+            case Paying(Fitted fit) -> fit.hasItsId() ? fit.sent().id() : Return.NO_ID;
             case Telling(Settlement paid, boolean _) -> paid.id();
             case Answered(Settlement answer) -> answer.id();
         };
+    }
+
+    private Step found(Fitted fit) {
+        Obstacle why = fit.obstacle();
+        if (isRepeat) return settle(fit, why == null || why.canReject() ? Obstacle.POSSIBLE_DUPLICATE : why);
+        return fit.needsClaim() ? new Step(new Claiming(fit, null), rank(fit)) : settle(fit, why);
+    }
+
+    private static Step held(UUID id, ClaimRow.Held held) {
+        Stored paid = held.paid();
+        String place =
+                paid == null ? "" : paid.place().height() + "/" + paid.place().index();
+        Answer answer = Answer.uncertified(Status.INVALID, Obstacle.POSSIBLE_DUPLICATE.label());
+        return finish(new Settlement(id, answer, "", null, "", place));
+    }
+
+    private Step write(State state, Operation.Cancel cancel, Circumstances now) {
+        return now.isSuspended ? pending(state, Reasons.BANK_SUSPENDED) : unlessLate(state, new Write(cancel), now);
     }
 
     private Effect rank(Fitted fit) {
@@ -141,8 +162,8 @@ record ReturnMachine(String bank, Return text, long amount) {
         return switch (standing) {
             case ClaimRow.Granted _ -> settle(state.fit, null);
             case ClaimRow.Denied(Obstacle why) -> settle(state.fit, why);
-            case ClaimRow.Unclaimed(Operation.Cancel claim) ->
-                now.isSuspended ? pending(state, Reasons.BANK_SUSPENDED) : unlessLate(state, new Write(claim), now);
+            case ClaimRow.Held held -> held(idIn(state), held);
+            case ClaimRow.Unclaimed(Operation.Cancel claim) -> write(state, claim, now);
             case ClaimRow.Behind(UUID first) -> {
                 Vigil vigil = continued(state.vigil, first, now);
                 Effect effect = vigil.waitedMs > ABANDONED_MS ? new Write(new Operation.Cancel(first)) : new Pause();
@@ -164,8 +185,10 @@ record ReturnMachine(String bank, Return text, long amount) {
     }
 
     /// The bank that was paid is told, whatever the return would fit by now.
-    private static Step settled(State state, Settlement settled) {
-        if (!(state instanceof Paying(Fitted fit)) || !settled.answer().isApplied()) return finish(settled);
+    private Step settled(State state, Settlement settled) {
+        if (!(state instanceof Paying(Fitted fit))) return finish(settled);
+        if (!settled.answer().isApplied())
+            return finish(fit.hasItsId() || isOfItsPayment(settled) ? settled : withNoId(fit, settled));
         Operation.Transfer stored = settled.stored();
         Return.Credit credit = fit.credit();
         AccountId paid = stored != null ? stored.to() : credit == null ? null : credit.from();
@@ -173,6 +196,27 @@ record ReturnMachine(String bank, Return text, long amount) {
         return paid == null || original == null
                 ? finish(settled)
                 : new Step(new Telling(settled, false), new Tell(settled, paid.bank(), original));
+    }
+
+    /// Whether what the ledger holds shows that it is under the id which the return's payment gives. An earlier
+    /// release rejected a return under the id of its text, which stops no copy that names its payment otherwise.
+    private boolean isOfItsPayment(Settlement settled) {
+        Status status = settled.answer().status();
+        if (text.showsItsId())
+            return status.isCertified()
+                    || status == Status.CONFLICT
+                    || !settled.appliedAt().isEmpty();
+        return !settled.salt().isEmpty()
+                && (status == Status.DECLINED || !settled.id().equals(text.id()));
+    }
+
+    private static Settlement withNoId(Fitted fit, Settlement settled) {
+        return Verdict.of(settled.answer()).isRejection()
+                ? Settlement.uncertified(
+                        Return.NO_ID,
+                        Status.INVALID,
+                        requireNonNull(fit.obstacle()).label())
+                : new Settlement(Return.NO_ID, settled.answer(), "");
     }
 
     private Step unlessLate(State next, Effect effect, Circumstances now) {

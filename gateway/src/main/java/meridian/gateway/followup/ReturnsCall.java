@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -62,12 +63,13 @@ final class ReturnsCall {
         @Nullable
         Part next;
 
-        Part(Return sent, byte[] cutting) {
+        Part(Return sent, byte[] cutting, boolean isRepeat) {
             this.cutting = cutting;
             machine = new ReturnMachine(
                     gateway.roster().nameOfBank(gateway.bank()),
                     sent,
-                    Translator.amountOf(sent.transaction(), gateway.genesis()));
+                    Translator.amountOf(sent.transaction(), gateway.genesis()),
+                    isRepeat);
         }
     }
 
@@ -92,9 +94,11 @@ final class ReturnsCall {
         gateway = means.gateway;
         finals = means.finals.at(gateway, means.keys, caller.await());
         endNanos = means.hub.nanoTime() + caller.timeout().plus(AFTERWARDS).toNanos();
+        var ids = new HashSet<UUID>();
         var last = new HashMap<List<UUID>, Part>();
         for (int i = 0; i < returns.size(); i++) {
-            var part = new Part(returns.get(i), cuttings.get(i));
+            var part = new Part(
+                    returns.get(i), cuttings.get(i), !ids.add(returns.get(i).id()));
             Part before =
                     last.put(returns.get(i).original().ids(gateway.genesis().roster()), part);
             if (before == null) firsts.add(part);

@@ -66,6 +66,12 @@ public final class Ids {
                 Sha256.of("pacs.004-id/1", out -> out.text(original).text(name).text(messageId)));
     }
 
+    /// Is used once a return with this name and amount has set out to pay without quoting a UETR.
+    static UUID ofReturnWithoutUetr(String name, String messageId, long amount) {
+        return derived(Sha256.of(
+                "pacs.004-name/1", out -> out.text(name).text(messageId).i64(amount)));
+    }
+
     /// One of the row of ids that the claims of returns use, from 1.
     public static UUID ofClaim(int payer, UUID original, int place) {
         return derived(Sha256.of(

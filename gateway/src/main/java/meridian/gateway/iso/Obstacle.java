@@ -83,6 +83,8 @@ public enum Obstacle {
     TOO_MANY_OFFERS(0, "", false),
     /// A return quotes an identifier of which its payment has left no trace here.
     IDENTIFIERS_NOT_COMPARED(0, "", false),
+    /// No credit has the names that a return quotes, but one with a UETR need not have them.
+    UNKNOWN_WITHOUT_UETR(0, "", false),
     /// The gateway may have forgotten the payment that is quoted, and can find it only by its place.
     BEYOND_HORIZON(0, "", false),
     /// The caller's token is limited to other accounts.

@@ -96,7 +96,7 @@ public record Original(
     }
 
     /// The one that it gives outright, or null. The schema takes only version 4 as a UETR, so any id can also be
-    /// an `OrgnlClrSysRef` without its dashes. Beside another name, that is its sender's own.
+    /// an `OrgnlClrSysRef` without its dashes. Beside another name, that is [#idBeside].
     public @Nullable UUID id() {
         if (!references.uetr().isEmpty()) return UUID.fromString(references.uetr());
         return COMPACT_ID.matcher(place).matches()
@@ -104,6 +104,14 @@ public record Original(
                         && Identity.nameIn(messageId).isEmpty()
                 ? Pacs002.idIn(place)
                 : null;
+    }
+
+    /// An `OrgnlClrSysRef` that is spelled as an id and stands beside another name, or null. It may be its sender's
+    /// own, so it gives a return no id.
+    public @Nullable UUID idBeside() {
+        if (!COMPACT_ID.matcher(place).matches()) return null;
+        UUID given = Pacs002.idIn(place);
+        return given.equals(id()) ? null : given;
     }
 
     /// Those that it would have with no UETR. Empty unless all that makes them is quoted.
@@ -178,7 +186,7 @@ public record Original(
                 debtorAgent,
                 "",
                 "",
-                otherPlace,
+                id != null && COMPACT_ID.matcher(otherPlace).matches() ? "" : otherPlace,
                 particulars);
     }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Writes the status report, pacs.002.001.10, for the transactions of one document.
 public final class Pacs002 {
+    private static final Verdict NOT_HANDLED = Verdict.pending("not_handled");
     private static final String[] REASON = {"Rsn", "Cd"};
     private static final String[] CERTIFICATE = {"SplmtryData", "Envlp", "Crt"};
     private static final String[] PAYEE_VERDICT = {"SplmtryData", "Envlp", "Vrdct"};
@@ -111,21 +112,18 @@ public final class Pacs002 {
                 .text("MsgId", Ids.compact(UUID.randomUUID()))
                 .text("CreDtTm", Instant.now().truncatedTo(ChronoUnit.MILLIS).toString())
                 .close();
-        unhandled.forEach(message -> writeRejection(xml.newLine(), message));
+        unhandled.forEach(message -> writeUnhandled(xml.newLine(), message));
         entries.forEachOrdered(entry -> writeStatus(xml.newLine(), entry));
         xml.newLine().finish();
     }
 
-    private static void writeRejection(XmlOutput xml, Unhandled message) {
+    /// Nothing is known of it, and it may have paid when it was sent alone.
+    private static void writeUnhandled(XmlOutput xml, Unhandled message) {
         xml.open("OrgnlGrpInfAndSts")
                 .text("OrgnlMsgId", message.id())
                 .text("OrgnlMsgNmId", message.type())
-                .text("GrpSts", Verdict.REJECTED);
-        xml.open("StsRsnInf")
-                .nested(REASON, Verdict.SEE_DETAIL)
-                .text("AddtlInf", "not_handled")
-                .close()
-                .close();
+                .text("GrpSts", NOT_HANDLED.status());
+        xml.open("StsRsnInf").text("AddtlInf", NOT_HANDLED.detail()).close().close();
     }
 
     private static void writeStatus(XmlOutput xml, Entry entry) {

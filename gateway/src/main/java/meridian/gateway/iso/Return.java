@@ -33,6 +33,10 @@ public record Return(
     /// too.
     public static final String POINTER_NOTE = "pointed to by ";
 
+    /// In a [Settlement], as long as its payment is not known. Its id comes from that payment, and a cancel of any
+    /// other would prove nothing, so its report names none.
+    public static final UUID NO_ID = new UUID(0, 0);
+
     /// The payment that a bank was credited.
     public record Credit(UUID id, AccountId from, AccountId to, long amount) {}
 
@@ -102,6 +106,18 @@ public record Return(
         return original.id() != null;
     }
 
+    /// The id to report before its payment is found.
+    public UUID idSoFar() {
+        return showsItsId() ? id : NO_ID;
+    }
+
+    /// The same whatever it quotes. One that quotes no UETR uses this id before it pays, so that a copy which has been
+    /// given an unknown UETR on the way is not rejected.
+    public UUID idOfItsName(long amount) {
+        String own = Identity.nameIn(name);
+        return Ids.ofReturnWithoutUetr(own, own.isEmpty() ? Content.normalised(message.id()) : "", amount);
+    }
+
     /// It is 0 if it has a `RtrId`, and otherwise stands for its date as that is spelled, which is all that 5.0.0
     /// compares.
     public int mark() {
@@ -156,15 +172,16 @@ public record Return(
     ///
     /// @param offer null unless this gateway has it
     public @Nullable Obstacle doubtAbout(Credit credit, Reference seal, @Nullable Gist offer, Translator translator) {
+        Roster founders = translator.payers().genesis().roster();
         if (offer != null || IdentifierCheck.isIn(seal)) {
             if (!hasNamesOf(offer) || !hasItsMessageId(credit, seal, offer)) return Obstacle.CONFLICTING_IDENTIFIERS;
-        } else if (!original.hasOnlyIdentifiersOf(
-                        credit.id, seal, translator.payers().genesis().roster())
-                || mayMisquoteTheType(credit, seal)) {
+        } else if (!original.hasOnlyIdentifiersOf(credit.id, seal, founders) || mayMisquoteTheType(credit, seal)) {
             return Obstacle.IDENTIFIERS_NOT_COMPARED;
         }
-        return parties.asInOffer(offer, credit, translator)
-                .doubtAbout(credit, offer, original.id() == null && original.hasTxId(), translator);
+        boolean isAgentProven = original.id() == null
+                && original.hasTxId()
+                && !original.derivedIds(founders).isEmpty();
+        return parties.asInOffer(offer, credit, translator).doubtAbout(credit, offer, isAgentProven, translator);
     }
 
     /// A short seal does not show the type. But between two banks only a pacs.008 is paid without an acceptance.
@@ -213,11 +230,14 @@ public record Return(
     /// Schemes differ on where a report has the `RtrId`.
     public Pacs002.Entry status(Settlement settlement) {
         References quoted = original.references();
-        return Pacs002.Entry.of(
-                message,
-                new References(name, quoted.endToEnd(), name, quoted.uetr()),
-                settlement,
-                "",
-                settlement.id().equals(id) || !Verdict.of(settlement.answer()).isRejection() ? "" : POINTER_NOTE + id);
+        var references = new References(name, quoted.endToEnd(), name, quoted.uetr());
+        boolean isPointedTo = !settlement.id().equals(id)
+                && settlement.appliedAt().isEmpty()
+                && Verdict.of(settlement.answer()).isRejection();
+        Pacs002.Entry entry =
+                Pacs002.Entry.of(message, references, settlement, "", isPointedTo ? POINTER_NOTE + id : "");
+        if (!settlement.id().equals(NO_ID)) return entry;
+        return new Pacs002.Entry(
+                null, message.id(), message.version(), references, entry.verdict(), entry.notes(), "", 0, 0, "", "");
     }
 }

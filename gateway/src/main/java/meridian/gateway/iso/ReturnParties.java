@@ -62,8 +62,9 @@ public record ReturnParties(
         return debited == null || debited.equals(credit.to()) ? null : Obstacle.CONFLICTING_IDENTIFIERS;
     }
 
-    /// Null unless it is for another bank than this.
+    /// Null unless it is for another bank than this, or for an agent of no known bank.
     public @Nullable Obstacle obstacleToBank(int payer, Translator translator) {
+        if (receiver != null && translator.bankOf(receiver) < 0) return Obstacle.UNKNOWN_BANK;
         if (receiver != null ? translator.bankOf(receiver) != payer : isAtAnotherThan(payer, creditor, translator))
             return Obstacle.NOT_THE_PAYING_BANK;
         // The payer may have passed the payment on. An InstdAgt says so.
@@ -85,6 +86,7 @@ public record ReturnParties(
         return Stream.of(
                         paying.doubtAbout(creditor, mayBeAnyAgents),
                         paying.doubtAbout(formerDebtor, mayBeAnyAgents),
+                        paid.doubtAbout(debtor, false),
                         paid.doubtAbout(formerCreditor, false))
                 .flatMap(Optional::stream)
                 .max(Comparator.comparing(Obstacle.CONFLICTING_IDENTIFIERS::equals))

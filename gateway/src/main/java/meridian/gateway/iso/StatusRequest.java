@@ -85,6 +85,7 @@ public record StatusRequest(
         }
         UUID payment = original.id();
         if (payment != null) return original.under(idOfReturnOf(payment), original.place());
+        if (original.idBeside() != null) return original.under(idOfReturnOf(original.idBeside()), "");
         if (original.placeInLedger().isPresent()) return null;
         throw Pacs008.malformed(
                 null,

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
+import meridian.client.Reasons;
 import meridian.client.UnavailableException;
 import meridian.client.host.HostedGateway;
 import meridian.gateway.access.TokenLimits;
@@ -103,8 +104,7 @@ public final class Messages {
     Sent send(byte[] xml, Duration timeout, Predicate<Sent.Status> suffices) throws InterruptedException {
         long startNanos = System.nanoTime();
         Sent sent = sendOnce(xml, timeout);
-        while (!sent.statuses().stream()
-                .allMatch(each -> each.isFinal() || each.isExpired() || each.isOverLimit() || suffices.test(each))) {
+        while (sent.statuses().stream().anyMatch(each -> each.needsResend() && !suffices.test(each))) {
             Duration left = timeout.minusNanos(System.nanoTime() - startNanos).minus(PAUSE);
             if (left.compareTo(PAUSE) < 0) break;
             Thread.sleep(PAUSE);
@@ -260,7 +260,8 @@ public final class Messages {
         if (status.position().matches("[0-9]+/[0-9]+"))
             return Json.parse(routes.call("/v1/feed/" + status.position() + "/receipt" + READ, null));
         try {
-            return status.id() != null && status.isRejected() ? receiptOf(status.id()) : null;
+            boolean isOfAnother = status.isRejected() || status.reason().equals(Reasons.ID_REUSED);
+            return status.id() != null && isOfAnother ? receiptOf(status.id()) : null;
         } catch (Invalid refusal) {
             if (refusal.reason().equals("unknown_id")) return null;
             throw refusal;

@@ -88,6 +88,12 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
         }
     }
 
+    /// Of two files for one id, the one with the higher number proves more. A salt ties the receipt to the message,
+    /// and a verdict adds the payee's word.
+    public static int weightOf(JsonNode file) {
+        return file.has("verdict") ? 2 : file.path("salt").asString("").isEmpty() ? 0 : 1;
+    }
+
     /// Whether it is a pacs.008, a pacs.009 or a pacs.004.
     public static boolean movesMoney(Posted posted) {
         return List.of(Kind.PAYMENT, Kind.BANK_TRANSFER, Kind.RETURN).contains(posted.kind());

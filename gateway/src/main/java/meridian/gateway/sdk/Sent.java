@@ -15,6 +15,7 @@ import meridian.gateway.iso.Element;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Return;
+import meridian.gateway.iso.Settlement;
 import meridian.gateway.queue.QueueReasons;
 import meridian.protocol.json.Json;
 import org.jspecify.annotations.Nullable;
@@ -22,21 +23,29 @@ import tools.jackson.databind.JsonNode;
 
 /// The gateway's answer to a message.
 ///
-/// @param statuses one for each transaction, or one in all for a message that moves nothing. After them comes an
-///     `RJCT` with `not_handled` for each message of another type in the document
+/// @param statuses one for each transaction, or one in all for a message that moves nothing. After them comes a
+///     `PDNG` with `not_handled` for each message of another type in the document
 /// @param text a pacs.002, or JSON for a message that moves nothing
 public record Sent(List<Status> statuses, String text) {
     /// A gateway writes these with no prefix, and escapes all text.
     private static final Pattern ENTRY = Pattern.compile("(?s)<TxInfAndSts>.*?</TxInfAndSts>");
 
+    /// In place of the gateway's `RJCT` or `PDNG`: see [Status#isAlreadyPaid].
+    public static final String ALREADY_PAID = "ALREADY_PAID";
+
+    /// The notes by which a gateway says where an id, or a transaction like this one, has paid.
+    private static final Pattern PAID_NOTE = Pattern.compile(
+            "(?:this id has already applied|one like it has paid this amount|its UETR has paid) at ([0-9]+/[0-9]+)");
+
     /// Text that it lacks is empty.
     ///
     /// @param id on the ledger, or null if no payment is meant
-    /// @param status `ACSC`, `RJCT` or `PDNG`; or else `delivered` or `pending`
+    /// @param status `ACSC`, `RJCT`, `PDNG` or [Sent#ALREADY_PAID]; or else `delivered` or `pending`
     /// @param code the ISO 20022 reason of a rejection
     /// @param servicerRef the salt for the bank that pays, and the offer's `ref` for the other
     /// @param position `height/index` of the operation that decided it
     /// @param verdict as the payee's bank signed it, in Base64. Only the call that heard it has it
+    /// @param paidAt `height/index` of what has paid under its id, or of a transaction like it, unless it is `ACSC`
     public record Status(
             @Nullable UUID id,
             String status,
@@ -44,9 +53,16 @@ public record Sent(List<Status> statuses, String text) {
             String reason,
             String servicerRef,
             String position,
-            String verdict) {
+            String verdict,
+            String paidAt) {
         public boolean isFinal() {
-            return !status.equals("PDNG") && !status.equals("pending");
+            return !status.equals("PDNG") && !status.equals("pending") && !isAlreadyPaid();
+        }
+
+        /// Its id, or a transaction like it, has paid at [#paidAt]. It is neither final nor rejected, and no
+        /// resend changes that. Look that payment up before you refund anything or use a new id.
+        public boolean isAlreadyPaid() {
+            return status.equals(ALREADY_PAID);
         }
 
         /// It waits on two disks, and goes without being sent again.
@@ -64,9 +80,14 @@ public record Sent(List<Status> statuses, String text) {
             return Reasons.isLimit(reason);
         }
 
-        /// It is of a whole message, which was not sent since its document holds a pacs.008 too.
+        /// It is of a whole message, which was not sent since its document holds a pacs.008 too. Send it alone.
         public boolean isNotHandled() {
             return reason.equals("not_handled");
+        }
+
+        /// Whether sending the same bytes again can bring a final status.
+        public boolean needsResend() {
+            return !(isFinal() || isAlreadyPaid() || isExpired() || isOverLimit() || isNotHandled());
         }
 
         public boolean isRejected() {
@@ -76,14 +97,25 @@ public record Sent(List<Status> statuses, String text) {
         private static Status in(Element entry) {
             String id = entry.text("StsId");
             List<Element> details = entry.at("StsRsnInf", "AddtlInf");
+            String status = entry.text("TxSts") + entry.text("GrpSts");
+            String reason = details.isEmpty() ? "" : details.getFirst().text();
+            String paidAt = details.stream()
+                    .map(note -> PAID_NOTE.matcher(note.text()))
+                    .filter(note -> note.lookingAt() && !status.equals("ACSC"))
+                    .map(note -> note.group(1))
+                    .findFirst()
+                    .orElse("");
+            // That one is this very text, and must be sent again.
+            boolean isAlreadyPaid = !paidAt.isEmpty() && !reason.equals(Settlement.NOT_SAVED);
             return new Status(
                     id.isEmpty() ? null : Pacs002.idIn(id),
-                    entry.text("TxSts") + entry.text("GrpSts"),
-                    entry.text("StsRsnInf", "Rsn", "Cd"),
-                    details.isEmpty() ? "" : details.getFirst().text(),
+                    isAlreadyPaid ? ALREADY_PAID : status,
+                    isAlreadyPaid ? "" : entry.text("StsRsnInf", "Rsn", "Cd"),
+                    reason,
                     entry.text("AcctSvcrRef"),
                     entry.text("ClrSysRef"),
-                    entry.text("SplmtryData", "Envlp", "Vrdct"));
+                    entry.text("SplmtryData", "Envlp", "Vrdct"),
+                    paidAt);
         }
     }
 
@@ -93,7 +125,7 @@ public record Sent(List<Status> statuses, String text) {
         if (text.startsWith("{")) {
             JsonNode json = Json.parse(answer);
             String reason = json.path("reason").asString("");
-            return new Sent(List.of(new Status(null, Json.text(json, "status"), "", reason, "", "", "")), text);
+            return new Sent(List.of(new Status(null, Json.text(json, "status"), "", reason, "", "", "", "")), text);
         }
         return new Sent(entriesIn(answer).stream().map(Status::in).toList(), text);
     }
@@ -132,7 +164,7 @@ public record Sent(List<Status> statuses, String text) {
         return new Sent(List.copyOf(all), merged);
     }
 
-    /// Until it is, send the same bytes again.
+    /// Until it is, send the same bytes again while any status [Status#needsResend].
     public boolean isFinal() {
         return statuses.stream().allMatch(Status::isFinal);
     }

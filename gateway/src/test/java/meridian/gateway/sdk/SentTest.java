@@ -43,6 +43,40 @@ class SentTest {
                 sent.statuses().stream().map(Sent.Status::verdict).toList());
     }
 
+    @Test
+    void whatHasPaidIsNoRejectionAndIsNotSentAgain() throws InterruptedException {
+        String own = "this id has already applied at 22/0; do not pay it again";
+        String like = "one like it has paid this amount at 23/1, under another id; check that payment";
+        String cover = "its UETR has paid at 24/2; do not pay it again";
+        var answers = List.of(report(
+                        entry(Verdict.PAID, "").saying(Verdict.rejected("AM05", "id_reused"), own),
+                        entry(Verdict.PAID, "").saying(Verdict.pending("possible_duplicate"), like),
+                        entry(Verdict.PAID, "").saying(Verdict.rejected("AG03", "settled_elsewhere"), cover)))
+                .iterator();
+
+        Sent sent = new Messages((_, _) -> answers.next()).send(new byte[0], Duration.ofMinutes(5));
+
+        assertEquals(
+                List.of("ALREADY_PAID 22/0", "ALREADY_PAID 23/1", "ALREADY_PAID 24/2"),
+                sent.statuses().stream()
+                        .filter(each -> each.isAlreadyPaid() && !each.isRejected() && !each.isFinal())
+                        .map(each -> each.status() + each.code() + " " + each.paidAt())
+                        .toList());
+    }
+
+    @Test
+    void aPaidReturnWhoseMessageIsNotSafeIsSentAgain() throws InterruptedException {
+        String note = "this id has already applied at 22/0; do not pay it again";
+        var answers = List.of(
+                        report(entry(Verdict.PAID, "").saying(Verdict.pending("message_not_saved"), note)),
+                        report(entry(Verdict.PAID, "")))
+                .iterator();
+
+        Sent sent = new Messages((_, _) -> answers.next()).send(new byte[0], Duration.ofMinutes(5));
+
+        assertEquals("ACSC", sent.first().status());
+    }
+
     private static Pacs002.Entry entry(Verdict status, String payeeVerdict) {
         var original = new References("$1 </TxInfAndSts>", "", "", "");
         return new Pacs002.Entry(null, "M", "pacs.008.001.08", original, status, List.of(), "", 0, 0, "", payeeVerdict);

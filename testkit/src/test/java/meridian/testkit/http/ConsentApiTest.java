@@ -271,7 +271,7 @@ class ConsentApiTest extends FollowUpsOverHttp {
         answers.put(tag("RtrChain", agent("CdtrAgt", "B03")), "RJCT AGNT");
         answers.put(tag("RtrChain", tag("Cdtr", agent("Agt", "B03"))), "RJCT AGNT");
         answers.put(tag("OrgnlTxRef", tag("Cdtr", agent("Agt", "B03"))), "PDNG conflicting_identifiers");
-        answers.put(tag("InstdAgt", tag("FinInstnId", tag("Nm", "Some bank"))), "RJCT AGNT");
+        answers.put(tag("InstdAgt", tag("FinInstnId", tag("Nm", "Some bank"))), "PDNG unknown_bank");
         answers.put(tag("OrgnlTxRef", agent("DbtrAgt", "B03")), "PDNG conflicting_identifiers");
         answers.put(naming("RtrChain", "Dbtr", account("B02-8")), "PDNG conflicting_identifiers");
         answers.put(tag("RtrChain", agent("CdtrAgt", "B77")), "PDNG unknown_bank");

@@ -214,7 +214,7 @@ class IsoApiTest extends MessagesOverHttp {
         String report = send("<File>" + payment + recall + "</File>").text();
         assertEquals(List.of("ACSC"), statuses(report));
         assertEquals(
-                List.of("R1 camt.056.001.08 RJCT"),
+                List.of("R1 camt.056.001.08 PDNG"),
                 select(
                         report,
                         "pacs.002.001.10",

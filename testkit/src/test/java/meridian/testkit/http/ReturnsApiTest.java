@@ -24,6 +24,8 @@ import tools.jackson.databind.JsonNode;
 
 /// A pacs.004 pays back what was credited, once and never more.
 class ReturnsApiTest extends FollowUpsOverHttp {
+    private static final String NOT_FOUND = "PDNG unknown_without_uetr";
+
     @Test
     void partsGoBackToTheAccountThatPaidUpToItsAmountAndArrive() throws Exception {
         UUID id = pay(randomUUID(), "B01-1", "B02-1", "100");
@@ -121,14 +123,16 @@ class ReturnsApiTest extends FollowUpsOverHttp {
         change("unfreeze", "B02-5");
 
         assertEquals("ACSC", send("B02", pacs004("M1", part("", id, "10"))));
-        assertEquals("RJCT AM05", send("B02", pacs004("M2", part("", id, "10"))));
+        assertEquals("PDNG possible_duplicate", send("B02", pacs004("M2", part("", id, "10"))));
         String flag = tag("AppHdr", tag("PssblDplct", true));
         assertEquals("ACSC", send("B02", tag("Envelope", flag + pacs004("M1", part("", id, "10")))));
         assertEquals("PDNG possible_duplicate", send("B02", tag("Envelope", flag + pacs004("M3", part("", id, "10")))));
         assertEquals("ACSC", send("B02", pacs004("M1", part("", id, "10"))));
         String date = tag("IntrBkSttlmDt", "2027-01-05");
         assertEquals(
-                "RJCT AM05", send("B02", pacs004("M4", part("", id, "10", date))), "a copy that has gained a date");
+                "PDNG possible_duplicate",
+                send("B02", pacs004("M4", part("", id, "10", date))),
+                "a copy that has gained a date");
         assertEquals("ACSC", send("B02", pacs004("M5", part("R", id, "10", date))));
         assertEquals("990.00", balance("B01-5"));
 
@@ -140,7 +144,7 @@ class ReturnsApiTest extends FollowUpsOverHttp {
         racing.forEach(Thread::startVirtualThread);
         var statuses = new ArrayList<String>();
         for (var each : racing) statuses.add(each.get());
-        assertEquals(5, Collections.frequency(statuses, "RJCT AM05"), statuses.toString());
+        assertEquals(5, Collections.frequency(statuses, "PDNG possible_duplicate"), statuses.toString());
         assertEquals("991.00", balance("B01-5"));
     }
 
@@ -185,9 +189,9 @@ class ReturnsApiTest extends FollowUpsOverHttp {
                 "ACSC, ACSC, PDNG unknown_without_uetr",
                 send("B01", pacs028(byName, byPlace, byName.replace("-05", "-04"))));
         assertEquals("PDNG not_settled", send("B03", pacs028(byPlace)));
-        assertEquals("RJCT NOOR", send("B03", pacs004("M", part("a", byPlace, "1"))));
-        assertEquals("RJCT NOOR", send("B02", pacs004("M", part("z", tag("OrgnlClrSysRef", "99999999/0"), "1"))));
-        assertEquals("RJCT NOOR", send("B02", pacs004("M", part("z", byPlace.replace("</", "777</"), "1"))));
+        assertEquals(NOT_FOUND, send("B03", pacs004("M", part("a", byPlace, "1"))));
+        assertEquals(NOT_FOUND, send("B02", pacs004("M", part("z", tag("OrgnlClrSysRef", "99999999/0"), "1"))));
+        assertEquals(NOT_FOUND, send("B02", pacs004("M", part("z", byPlace.replace("</", "777</"), "1"))));
         assertEquals(
                 "ACSC, ACSC, RJCT AM09",
                 send("B02", pacs004("M", part("a", byName, "4"))) + ", "
@@ -247,20 +251,20 @@ class ReturnsApiTest extends FollowUpsOverHttp {
     }
 
     @Test
-    void aReturnByTxIdKeepsItsAnswerWhateverIsPaidUnderThatLater() throws Exception {
+    void aReturnByTxIdStaysPaidWhateverIsPaidUnderThatLater() throws Exception {
         String early = pacs004("M", part("early", byTxId("T19"), "1"));
         String timely = pacs004("M", part("R", byTxId("T19"), "5"));
-        assertEquals("RJCT NOOR", send("B02", early));
+        assertEquals(NOT_FOUND, send("B02", early));
         UUID id = randomUUID();
         assertEquals("ACSC", sendUnasked("B03", withBothNames(id, "T19", 19, "8")));
-        assertEquals("RJCT NOOR", send("B03", timely));
+        assertEquals(NOT_FOUND, send("B03", timely));
         assertEquals("ACSC", send("B02", timely));
         assertTrue(report("B02", pacs004("N", part("R", id, "1"))).contains("this id has already applied"));
         assertEquals("RJCT AM09", send("B02", pacs004("N", part("S", id, "4"))));
         assertEquals("ACSC", sendUnasked("B03", withBothNames(randomUUID(), "T19", 19, "8")));
         wipeTheGateway();
 
-        assertEquals(List.of("RJCT NOOR", "ACSC"), List.of(send("B02", early), send("B02", timely)));
+        assertEquals(List.of("PDNG ambiguous_original", "ACSC"), List.of(send("B02", early), send("B02", timely)));
         assertEquals("PDNG ambiguous_original", send("B02", pacs004("M", part("late", byTxId("T19"), "1"))));
         assertEquals("989.00", balance("B03-19"));
     }

@@ -28,7 +28,8 @@ class RewrittenResendsApiTest extends FollowUpsOverHttp {
         for (String first : zones) {
             UUID paid = pay(UUID.randomUUID(), "B01-6", "B02-6", "1");
             assertEquals("ACSC", returnOn(paid, DAY + first));
-            for (String zone : zones) assertEquals("RJCT AM05", returnOn(paid, DAY + zone), first + " and " + zone);
+            for (String zone : zones)
+                assertEquals("PDNG possible_duplicate", returnOn(paid, DAY + zone), first + " and " + zone);
             assertEquals("ACSC", returnOn(paid, DAY.plusDays(1) + first));
         }
     }
@@ -55,7 +56,7 @@ class RewrittenResendsApiTest extends FollowUpsOverHttp {
             String another = sent.replace(stamp, moved).replace(">R<", ">S<");
             assertEquals("PDNG conflicting_identifiers", send("B02", another), moved);
         }
-        assertEquals("RJCT NOOR", send("B02", sent.replace(stamp, "2027-01-07T11:00:00Z")));
+        assertEquals("PDNG unknown_without_uetr", send("B02", sent.replace(stamp, "2027-01-07T11:00:00Z")));
         assertEquals("ACSC", send("B02", sent));
     }
 
@@ -174,7 +175,8 @@ class RewrittenResendsApiTest extends FollowUpsOverHttp {
             UUID paid = pay(UUID.randomUUID(), "B01-7", "B02-7", "1");
             assertEquals("ACSC", send("B02", returnWithDates(paid, first)));
             for (List<String> copy : places)
-                assertEquals("RJCT AM05", send("B02", returnWithDates(paid, copy)), first + " and " + copy);
+                assertEquals(
+                        "PDNG possible_duplicate", send("B02", returnWithDates(paid, copy)), first + " and " + copy);
         }
     }
 

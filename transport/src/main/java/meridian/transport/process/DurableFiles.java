@@ -48,9 +48,10 @@ public final class DurableFiles {
     }
 
     /// The same in a folder where others write, even to this file. It replaces a link, which anyone may have aimed.
-    public static void replaceAmongOthers(Path file, byte[] content) throws IOException {
+    public static void replaceAmongOthers(Path file, byte[] content, FileAttribute<?>... attributes)
+            throws IOException {
         Path draft = file.toAbsolutePath().resolveSibling("." + UUID.randomUUID() + ".new");
-        publish(draft, file, out -> out.write(content), new FileAttribute<?>[0], ATOMIC_MOVE);
+        publish(draft, file, out -> out.write(content), attributes, ATOMIC_MOVE);
     }
 
     /// Where a symbolic link leads in the end, even if nothing is there. Any other path is its own target.
