@@ -86,7 +86,8 @@ public record ReturnParties(
         return Stream.of(
                         paying.doubtAbout(creditor, mayBeAnyAgents),
                         paying.doubtAbout(formerDebtor, mayBeAnyAgents),
-                        paid.doubtAbout(debtor, false),
+                        // The agent of this one may be any that the money has passed.
+                        paid.doubtAbout(debtor, true),
                         paid.doubtAbout(formerCreditor, false))
                 .flatMap(Optional::stream)
                 .max(Comparator.comparing(Obstacle.CONFLICTING_IDENTIFIERS::equals))

@@ -2,6 +2,7 @@ package meridian.testkit.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.UUID.randomUUID;
+import static meridian.testkit.iso.IsoDocuments.account;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -181,8 +182,12 @@ class ReturnCopiesApiTest extends FollowUpsOverHttp {
 
         assertEquals("PDNG unknown_bank", send("B02", pacs004("M", part("R", id, "1", STRANGER))));
         assertEquals(
-                "PDNG conflicting_identifiers",
-                send("B02", pacs004("M", part("R", id, "1", tag("RtrChain", agent("DbtrAgt", "B01"))))));
+                "PDNG unknown_account",
+                send(
+                        "B02",
+                        pacs004(
+                                "M",
+                                part("R", id, "1", tag("RtrChain", tag("DbtrAcct", tag("Id", account("4711"))))))));
         assertEquals(
                 "PDNG conflicting_identifiers",
                 send("B02", pacs004("M", part("R", byTxId("T25"), "1", agent("InstdAgt", "B01")))));
