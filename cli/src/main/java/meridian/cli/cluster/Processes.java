@@ -6,6 +6,8 @@ import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +30,7 @@ public final class Processes {
     private static final Duration POLL = Duration.ofMillis(20);
     private static final String STOPPING = "stopping: ";
     private static final int LOG_TAIL_BYTES = 4096;
+    private static final int COMMAND_LINE_BYTES = 64 * 1024;
 
     private final Cluster cluster;
 
@@ -90,10 +93,23 @@ public final class Processes {
     static String commandLineOf(ProcessHandle handle) {
         long startNanos = System.nanoTime();
         while (true) {
-            String line = handle.info().commandLine().orElse("");
+            String line = commandLineNow(handle);
             if (!line.isEmpty() || !statusOf(handle).contains("VmSize:")) return line;
             if (System.nanoTime() - startNanos > EXEC_PATIENCE.toNanos()) return line;
             LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+
+    /// One read gives the words of one program. The JDK reads in pieces, and so can join parts of two.
+    private static String commandLineNow(ProcessHandle handle) {
+        try (var words = FileChannel.open(Path.of("/proc", Long.toString(handle.pid()), "cmdline"))) {
+            ByteBuffer line = ByteBuffer.allocate(COMMAND_LINE_BYTES);
+            words.read(line);
+            return new String(line.array(), 0, line.position(), UTF_8)
+                    .replace('\0', ' ')
+                    .strip();
+        } catch (IOException goneOrNotLinux) {
+            return handle.info().commandLine().orElse("");
         }
     }
 
