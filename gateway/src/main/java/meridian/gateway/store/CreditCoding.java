@@ -15,7 +15,8 @@ import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
-/// The bytes of [CreditRows]. A row leaves out whatever its key or its other fields give.
+/// The bytes of [CreditRows]. A row leaves out whatever its key or its other fields give. The first of the [Volumes] is
+/// written with no number, as by the preview of 6.0.0, so that each of the two releases reads the other's store.
 final class CreditCoding {
     private static final int SEALED = 1;
     private static final int LONG_REF = 2;
@@ -25,8 +26,10 @@ final class CreditCoding {
     /// Above the key of every height, and below nearly all of release 5.0.0's.
     static final byte[] FIRST_FORMER_GIST = {0, 0, 1};
 
-    /// Above all keys of parties.
-    static final byte[] END_OF_GISTS = Bytes.fromHex("ff".repeat(16), 16).array();
+    /// Above all keys.
+    static final byte[] END = Bytes.fromHex("ff".repeat(32), 32).array();
+
+    private static final int NAME_KEY_BYTES = 24;
 
     private static final Ticket.Ref NO_REF = new Ticket.Ref(0, 0);
 
@@ -36,13 +39,17 @@ final class CreditCoding {
         return Ticket.writeId(new Writer(2 * Long.BYTES), id).toBytes();
     }
 
-    /// Below all its keys.
+    /// Below all keys of a volume after the first, whose own may lie anywhere.
     static byte[] startOf(int volume) {
         return new Writer(Integer.BYTES).u32(volume).toBytes();
     }
 
     static byte[] keyOf(int volume, UUID id) {
-        return Ticket.writeId(new Writer(20).u32(volume), id).toBytes();
+        return Ticket.writeId(numbered(new Writer(20), volume), id).toBytes();
+    }
+
+    private static Writer numbered(Writer out, int volume) {
+        return volume == 0 ? out : out.u32(volume);
     }
 
     /// Within one block 64 bits of the ref are enough.
@@ -81,21 +88,21 @@ final class CreditCoding {
     record Unpaid(List<Fate> fates, int volume) {}
 
     static byte[] ofUnpaid(List<Fate> unpaid, int volume) {
-        return new Writer().list(unpaid).u32(volume).toBytes();
+        return numbered(new Writer().list(unpaid), volume).toBytes();
     }
 
     static Unpaid unpaidIn(byte[] row) {
-        return Reader.decode(row, in -> new Unpaid(in.list(in.remaining(), Fate::read), in.u32()));
+        return Reader.decode(
+                row, in -> new Unpaid(in.list(in.remaining(), Fate::read), in.remaining() == 0 ? 0 : in.u32()));
     }
 
     static byte[] prefixOfName(int volume, long name) {
-        return new Writer(12).u32(volume).i64(name).toBytes();
+        return numbered(new Writer(12), volume).i64(name).toBytes();
     }
 
     /// The payments of a name are in the order of their payers, and each payer's in that of the ledger.
     static byte[] keyOfName(int volume, long name, int payer, long height, int index) {
-        return new Writer(28)
-                .u32(volume)
+        return numbered(new Writer(28), volume)
                 .i64(name)
                 .u32(payer)
                 .u64(height)
@@ -111,7 +118,7 @@ final class CreditCoding {
 
     static Fate namedIn(byte[] key, byte[] row) {
         var place = new Reader(key);
-        place.skip(Integer.BYTES + Long.BYTES);
+        place.skip(key.length - NAME_KEY_BYTES + Long.BYTES);
         return Reader.decode(
                 row, in -> readMovement(in, Ticket.readId(in), place.u32(), place.u64(), place.u32(), false));
     }

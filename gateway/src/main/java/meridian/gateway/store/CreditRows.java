@@ -220,11 +220,17 @@ public final class CreditRows {
     void reclaim() {
         Volumes left = volumes();
         tables.save();
-        tables.erase(Table.CREDITS, startOf(0), startOf(left.first()));
-        if (left.keptNames() < left.first())
-            tables.erase(Table.NAMES, startOf(left.keptNames()), startOf(left.first()));
+        erase(Table.CREDITS, 0, left);
+        erase(Table.NAMES, left.keptNames(), left);
         tables.erase(Table.PARTIES, new byte[0], CreditCoding.firstGistOf(floor().height()));
-        tables.erase(Table.PARTIES, CreditCoding.FIRST_FORMER_GIST, CreditCoding.END_OF_GISTS);
+        tables.erase(Table.PARTIES, CreditCoding.FIRST_FORMER_GIST, CreditCoding.END);
+    }
+
+    /// From this volume up to the oldest that is left.
+    private void erase(Table table, int from, Volumes left) {
+        if (from >= left.first()) return;
+        tables.erase(table, startOf(from), startOf(left.first()));
+        if (from == 0) tables.erase(table, startOf(left.last() + 1), CreditCoding.END);
     }
 
     /// Looks through a few rejections from this key on, and deletes those below the floor. Gives the next key, or null

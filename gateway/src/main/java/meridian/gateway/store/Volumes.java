@@ -6,8 +6,8 @@ import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 
-/// How the credits and their names are divided by age. Each key begins with the number of the *volume* that was last
-/// when it was written. So a trim drops whole files, and a restart ceremony only notes where the volumes so far end.
+/// How the credits and their names are divided by age. Each key is of the *volume* that was last when it was
+/// written. So a trim drops whole files, and a restart ceremony only notes where the volumes so far end.
 ///
 /// @param all by their numbers, also those that are gone
 /// @param first the number of the oldest that is left

@@ -28,10 +28,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/// What the last three releases stored is read, and written again byte for byte, so a process can go back.
+/// What the last four releases stored is read, and written again byte for byte, so a process can go back.
 /// `FourthReleaseTest` looks for files that it would not know, and `SealedBytesTest` at sealed segments.
 @ParameterizedClass
-@ValueSource(strings = {"3.0.0", "4.0.0", "5.0.0"})
+@ValueSource(strings = {"3.0.0", "4.0.0", "5.0.0", "6.0.0-preview"})
 class StoredFilesTest {
     private static final Map<String, Codec> CODECS = Codec.all();
 
