@@ -16,11 +16,13 @@ import meridian.gateway.exchange.Exchange;
 import meridian.gateway.inbox.Delivery;
 import meridian.gateway.iso.Element;
 import meridian.gateway.iso.Investigation;
+import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.NotTaken;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Posted;
 import meridian.gateway.iso.Return;
+import meridian.gateway.iso.SharedParts;
 import meridian.gateway.iso.StatusRequest;
 import meridian.gateway.iso.SystemVerdict;
 import meridian.gateway.iso.Translator;
@@ -70,7 +72,9 @@ final class MessageRoutes {
         }
         Posted posted =
                 Pacs008.readAndKeep(call.request().body(), call.request().header("Content-Type"), MAX_TRANSACTIONS);
-        return switch (posted.kind()) {
+        Kind kind = posted.kind();
+        if (kind != Kind.PAYMENT) requireAtMost(MAX_TRANSACTIONS, SharedParts.rowsIn(posted));
+        return switch (kind) {
             case PAYMENT, BANK_TRANSFER -> pay(call, posted.recast());
             case RETURN -> giveBack(call, posted.recast());
             case RECALL, RESOLUTION -> deliver(call, Investigation.of(posted));
@@ -103,8 +107,13 @@ final class MessageRoutes {
     }
 
     private static <T> List<T> atMost(int most, List<T> transactions) {
-        if (transactions.size() <= most) return transactions;
-        throw new Invalid(413, "too_many_elements", "the document has over " + most + " transactions; split it");
+        requireAtMost(most, transactions.size());
+        return transactions;
+    }
+
+    private static void requireAtMost(int most, int transactions) {
+        if (transactions > most)
+            throw new Invalid(413, "too_many_elements", "the document has over " + most + " transactions; split it");
     }
 
     private static CompletionStage<Response> giveBack(Call call, Posted posted) {

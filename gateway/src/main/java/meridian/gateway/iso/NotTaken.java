@@ -21,6 +21,7 @@ public enum NotTaken {
     MALFORMED_MESSAGE(400, "a part of it cannot be read"),
     ALREADY_ACCEPTED(
             409, "the first verdict accepted it and stands; once it is ACSC, give the money back with a pacs.004"),
+    TOO_MANY_ELEMENTS(413, "its statuses mean the same offers over 20,000 times; give each offer's 'ref', or split it"),
     UNAVAILABLE(503, "the gateway cannot compare this verdict yet; send it again");
 
     private final int httpStatus;

@@ -107,7 +107,7 @@ public final class Pacs008 {
 
     /// The same for a document that need hold no pacs.008, and whose messages are wanted whole.
     public static Posted readAndKeep(byte[] body, @Nullable String contentType, int maxTransactions) {
-        return read(body, contentType, maxTransactions, true);
+        return SharedParts.requireBounded(read(body, contentType, maxTransactions, true));
     }
 
     /// Whether a document's first message is a pacs.002. It reads no further than that one's start.

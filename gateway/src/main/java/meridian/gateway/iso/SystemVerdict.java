@@ -53,6 +53,13 @@ public record SystemVerdict(
         return groupSize != NO_GROUP;
     }
 
+    /// Equal for all that say the same, whatever reason a rejection gives.
+    public SystemVerdict lessItsReason() {
+        if (stance != Stance.NO) return this;
+        return new SystemVerdict(
+                ref, messageId, references, stance, "", type, date, agents, particulars, groupSize, fault);
+    }
+
     /// A yes that gives a reason objects to itself.
     public boolean objects() {
         return stance.objects() || !code.isEmpty();

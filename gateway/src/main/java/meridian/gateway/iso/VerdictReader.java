@@ -17,6 +17,9 @@ import meridian.gateway.json.Vocabulary;
 /// Reads the statuses of one pacs.002. One that cannot be read spoils no other.
 final class VerdictReader {
     private static final String NO_REASON_GIVEN = "MS03";
+    /// Normalising makes at most 18 letters of each of an identifier's 35.
+    private static final int LONGER_THAN_ANY_NAME = 640;
+
     private static final Pattern COUNT = Pattern.compile("[0-9]{1,15}");
     private static final Element NOTHING = Element.of("");
     private static final String PARTLY_ACCEPTED = "PART";
@@ -182,8 +185,10 @@ final class VerdictReader {
                 .sum();
     }
 
+    /// Every row may keep it, so one that is too long to name a message is cut to a length that still is.
     private static String messageOf(Element group) {
-        return Identity.nameIn(firstText(group, "OrgnlMsgId"));
+        String name = Identity.nameIn(firstText(group, "OrgnlMsgId"));
+        return name.substring(0, Math.min(name.length(), LONGER_THAN_ANY_NAME));
     }
 
     private static String firstText(Element parent, String name) {

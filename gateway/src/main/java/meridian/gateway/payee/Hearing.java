@@ -1,8 +1,11 @@
 package meridian.gateway.payee;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +33,9 @@ final class Hearing {
     private static final int MAX_REF_LENGTH = 35;
     private static final String STAYS_REJECTED = "a rejection is final; its payer has to send a new payment";
 
+    /// How often the statuses of a request may mean an offer that another of them has meant by the same name.
+    private static final int MAX_REPEATED_LOOKS = 20_000;
+
     private record Sitting(OfferFinder finder, BiConsumer<Listing, OfferEvent.Judged> taker) {}
 
     private final List<SystemVerdict> said;
@@ -42,11 +48,17 @@ final class Hearing {
     /// The offers that have a `TxInfAndSts` of their own, by their `MsgId`.
     private final Map<String, Set<Listing>> listed = new HashMap<>();
 
+    private final boolean hasTransactions;
+
+    /// A group's status that is given again, as in a report on each offer of a bulk, is heard and answered once.
     Hearing(List<SystemVerdict> said) {
         this.said = said;
+        hasTransactions = said.stream().anyMatch(each -> !each.isOfGroup());
         var creditors = new HashMap<String, Optional<Customer>>();
+        var groups = new HashSet<SystemVerdict>();
         for (SystemVerdict each : said) {
-            answers.add(null);
+            boolean isRepeated = each.isOfGroup() && each.fault().isEmpty() && !groups.add(each.lessItsReason());
+            answers.add(isRepeated ? List.of() : null);
             if (each.stance() == Stance.YES) acceptedRefs.add(each.ref());
             // A yes that names no account means the offer's.
             Optional<Customer> creditor =
@@ -78,6 +90,12 @@ final class Hearing {
         List<Integer> open = new ArrayList<>();
         for (int i = 0; i < said.size(); i++) {
             if (isOpen(i)) open.add(i);
+        }
+        if (open.size() > 1 && repeatedLooks(finder) > MAX_REPEATED_LOOKS) {
+            for (int i : open) answers.set(i, List.of(notTaken(said.get(i), NotTaken.TOO_MANY_ELEMENTS)));
+            return false;
+        }
+        for (int i = 0; i < said.size(); i++) {
             if (isOpen(i) || !said.get(i).fault().isEmpty()) noteObjection(finder, said.get(i));
         }
         for (boolean isGroup : List.of(false, true)) {
@@ -94,6 +112,20 @@ final class Hearing {
             if (each != null) all.addAll(each);
         }
         return all;
+    }
+
+    /// One walk through the offers of a name costs no more than they did. This counts all further ones, before any is
+    /// made, and so bounds both the work and the rows of the answer.
+    private long repeatedLooks(OfferFinder finder) {
+        Set<Collection<Listing>> walked = Collections.newSetFromMap(new IdentityHashMap<>());
+        long looks = 0;
+        for (int i = 0; i < said.size(); i++) {
+            SystemVerdict each = said.get(i);
+            if ((!isOpen(i) && each.fault().isEmpty()) || !Listings.refIn(each).isEmpty()) continue;
+            Collection<Listing> named = finder.namedBy(each);
+            if (!walked.add(named)) looks += named.size();
+        }
+        return looks;
     }
 
     private boolean isOpen(int position) {
@@ -147,10 +179,15 @@ final class Hearing {
     private List<Pacs002.Entry> hearGroup(Sitting sitting, SystemVerdict group) {
         String name = SystemVerdict.nameIn(group.messageId());
         Set<Listing> own = listed.getOrDefault(name, Set.of());
-        boolean hasRows = !own.isEmpty() || (name.isEmpty() && said.stream().anyMatch(each -> !each.isOfGroup()));
+        boolean hasRows = !own.isEmpty() || (name.isEmpty() && hasTransactions);
         if (hasRows && group.stance() == Stance.UNDECIDED) return List.of();
-        List<Listing> offers = sitting.finder.ofMessage(group, own);
         // Each offer comes with its bulk's MsgId, so a report on one may count only that.
+        if (group.stance() != Stance.NO && !name.isEmpty() && own.size() < group.groupSize()) {
+            if (sitting.finder.leavesAnyWaiting(group, own, each -> !isAlsoAccepted(each)))
+                return List.of(notTaken(group, whyUndecided(group, NotTaken.MISSING_REF)));
+            if (hasRows && !group.objects()) return List.of();
+        }
+        List<Listing> offers = sitting.finder.ofMessage(group, own);
         List<Listing> rest = offers.stream()
                 .filter(each -> own.contains(each) ? each.isWaiting() : own.size() < group.groupSize())
                 .filter(each -> !isAlsoAccepted(each))

@@ -3,6 +3,7 @@ package meridian.gateway.payee;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import meridian.gateway.iso.Message.References;
 import meridian.gateway.iso.SystemVerdict;
@@ -32,6 +34,9 @@ final class Listings {
     /// Null until the first verdict that gives no `ref`, which most systems never send.
     private @Nullable Map<String, Set<Listing>> byName;
 
+    /// By the name of their message, the open offers that may still wait for a verdict. Null until it is first asked.
+    private @Nullable Map<String, Set<Listing>> unjudged;
+
     Listings(Budget.Share heap) {
         room = new SpareRoom(heap);
     }
@@ -40,12 +45,15 @@ final class Listings {
         openById.computeIfAbsent(offer.terms.id(), _ -> new ArrayList<>(1)).add(offer);
         openByRef.put(offer.terms.ref(), offer);
         if (byName != null) name(offer, byName);
+        if (unjudged != null) noteUnjudged(offer, unjudged);
     }
 
     /// One that has an outcome is kept for a while if the bank's system has had it, since a verdict can be late.
     void close(Listing offer) {
         openById.computeIfPresent(offer.terms.id(), (_, all) -> all.remove(offer) && all.isEmpty() ? null : all);
         openByRef.remove(offer.terms.ref());
+        if (unjudged != null)
+            unjudged.computeIfPresent(messageOf(offer), (_, all) -> all.remove(offer) && all.isEmpty() ? null : all);
         if (!(offer.stage instanceof OfferStage.Ended) || !offer.isKnownToSystem()) {
             unname(offer);
             return;
@@ -89,6 +97,32 @@ final class Listings {
         }
         List<String> names = namesIn(verdict.references(), verdict.messageId());
         return names.isEmpty() ? List.of() : byName().getOrDefault(names.getFirst(), Set.of());
+    }
+
+    /// Whether such an offer of that message waits for a verdict. One that has had it is passed over only once.
+    boolean isAnyWaiting(String message, Predicate<Listing> isMeant) {
+        if (unjudged == null) {
+            unjudged = new HashMap<>();
+            for (Listing each : openByRef.values()) noteUnjudged(each, unjudged);
+        }
+        Set<Listing> offers = unjudged.get(message);
+        if (offers == null) return false;
+        for (Iterator<Listing> rest = offers.iterator(); rest.hasNext(); ) {
+            Listing offer = rest.next();
+            if (!offer.isWaiting()) rest.remove();
+            else if (isMeant.test(offer)) return true;
+        }
+        if (offers.isEmpty()) unjudged.remove(message);
+        return false;
+    }
+
+    private static void noteUnjudged(Listing offer, Map<String, Set<Listing>> unjudged) {
+        unjudged.computeIfAbsent(messageOf(offer), _ -> LinkedHashSet.newLinkedHashSet(1))
+                .add(offer);
+    }
+
+    private static String messageOf(Listing offer) {
+        return SystemVerdict.nameIn(offer.terms.messageId());
     }
 
     /// Empty unless it gives one of the gateway's.

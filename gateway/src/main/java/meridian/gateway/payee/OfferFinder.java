@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -59,9 +60,11 @@ record OfferFinder(
 
     /// The offers of a group's message, whether or not they have been handed out yet.
     ///
-    /// @param listed those that the report names one by one. If there are any, they show the payer
+    /// @param listed those that the report names one by one. If there are any, they show the payer, and if they are
+    ///     as many as the group counts, it means no other
     List<Listing> ofMessage(SystemVerdict group, Set<Listing> listed) {
-        List<Listing> fitting = fitting(namedBy(group), group, Listings.refIn(group));
+        Collection<Listing> named = !listed.isEmpty() && listed.size() >= group.groupSize() ? listed : namedBy(group);
+        List<Listing> fitting = fitting(named, group, Listings.refIn(group));
         Set<Integer> payers = (listed.isEmpty() ? meantAmong(fitting, group) : listed)
                 .stream().map(each -> each.terms.payer()).collect(Collectors.toSet());
         return fitting.stream()
@@ -70,11 +73,26 @@ record OfferFinder(
                 .toList();
     }
 
+    /// Whether one of [#ofMessage] still waits for a verdict. It takes no walk through the message. With none listed,
+    /// it looks only at those that have been handed out.
+    boolean leavesAnyWaiting(SystemVerdict group, Set<Listing> listed, Predicate<Listing> isLeft) {
+        Set<Integer> payers = listed.stream().map(each -> each.terms.payer()).collect(Collectors.toSet());
+        return listings.isAnyWaiting(
+                SystemVerdict.nameIn(group.messageId()),
+                each -> (listed.isEmpty() ? each.isKnownToSystem() : payers.contains(each.terms.payer()))
+                        && isLeft.test(each)
+                        && fits(each, group, Listings.refIn(group)));
+    }
+
+    private boolean fits(Listing offer, SystemVerdict verdict, String ref) {
+        return offer.terms.fits(
+                verdict, ref, gateway.genesis(), () -> translator.get().router());
+    }
+
     private List<Listing> fitting(Collection<Listing> named, SystemVerdict verdict, String ref) {
         var fitting = new ArrayList<Listing>(1);
         for (Listing each : named) {
-            if (each.terms.fits(
-                    verdict, ref, gateway.genesis(), () -> translator.get().router())) fitting.add(each);
+            if (fits(each, verdict, ref)) fitting.add(each);
         }
         return fitting;
     }

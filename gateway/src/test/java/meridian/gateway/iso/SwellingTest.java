@@ -5,9 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
+import java.util.function.BiFunction;
 import meridian.gateway.json.Invalid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// No document grows far beyond its own size as it is read or passed on.
 class SwellingTest {
@@ -50,6 +54,41 @@ class SwellingTest {
                 "24 MiB",
                 () -> read(Kind.BANK_TRANSFER.root, prefixOfLength(500), elements)
                         .recast());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "FIToFIPmtStsRpt, OrgnlGrpInfAndSts, TxInfAndSts",
+        "FIToFIPmtStsRpt, GrpHdr, TxInfAndSts",
+        "FIToFIPmtStsReq, OrgnlGrpInf, TxInf",
+        "PmtRtr, OrgnlGrpInf, TxInf",
+        "FICdtTrf, GrpHdr, CdtTrfTxInf"
+    })
+    void whatRowsShareCountsOnceForEachOfThem(String root, String shared, String row) {
+        BiFunction<String, Integer, Posted> read = (content, rows) -> Pacs008.readAndKeep(
+                "<%1$s><%2$s>%3$s</%2$s>%4$s</%1$s>"
+                        .formatted(root, shared, content, ("<" + row + "/>").repeat(rows))
+                        .getBytes(UTF_8),
+                null,
+                1);
+
+        assertEquals(5000, SharedParts.rowsIn(read.apply("<Id>" + "Q".repeat(4000) + "</Id>", 5000)));
+        assertRefused("24 MiB", () -> read.apply("<Id>" + "Q".repeat(900_000) + "</Id>", 500));
+        assertRefused("24 MiB", () -> read.apply("<Id/>".repeat(100_000), 500));
+    }
+
+    @Test
+    void noStatusKeepsTheWholeOfAnIdentifierThatIsTooLong() {
+        String report = "<FIToFIPmtStsRpt><OrgnlGrpInfAndSts><OrgnlMsgId>" + "Q".repeat(100_000)
+                + "</OrgnlMsgId></OrgnlGrpInfAndSts>" + "<TxInfAndSts/>".repeat(100) + "</FIToFIPmtStsRpt>";
+
+        List<SystemVerdict> statuses = SystemVerdict.allIn(Pacs008.readAndKeep(report.getBytes(UTF_8), null, 1)
+                .others()
+                .getFirst()
+                .message());
+
+        assertEquals(100, statuses.size());
+        assertTrue(statuses.stream().allMatch(each -> each.messageId().length() < 1000));
     }
 
     @Test
