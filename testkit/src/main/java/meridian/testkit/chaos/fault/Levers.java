@@ -134,6 +134,10 @@ final class Levers {
         recorder.add(at -> new Event.Harm(at, fromMicros, banks, losesDisk));
     }
 
+    boolean isKilled(Entry process) {
+        return harmed.get(process) == Harm.KILLED;
+    }
+
     void healAll() throws IOException, InterruptedException {
         heal(List.copyOf(harmed.keySet()));
     }

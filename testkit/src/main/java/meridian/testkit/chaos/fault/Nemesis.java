@@ -367,8 +367,9 @@ public final class Nemesis {
     private void returnQuorum(long lostMicros, List<Entry> returning) throws IOException, InterruptedException {
         long commandedMicros = recorder.nowMicros();
         excuse(lostMicros, _ -> true);
+        boolean startsAny = returning.stream().anyMatch(levers::isKilled);
         levers.heal(returning);
-        recorder.add(at -> new Event.Startup(at, commandedMicros));
+        if (startsAny) recorder.add(at -> new Event.Startup(at, commandedMicros));
     }
 
     private void excuse(long fromMicros, Predicate<Entry> harmed) {
