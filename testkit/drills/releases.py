@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-PREVIOUS_COMMIT = "f6ad1dec"
+PREVIOUS_COMMIT = "3d290248"
 
 
 @dataclass(frozen=True)

@@ -48,6 +48,7 @@ public final class AbandonedBranch {
                     FolderLock.FORMAT,
                     NewForms.FOLDER_MARK,
                     FourthRules.FOLDER_MARK,
+                    FifthRules.PREVIEW_FOLDER_MARK,
                     FifthRules.FOLDER_MARK,
                     "lost+found");
             return moveAside(

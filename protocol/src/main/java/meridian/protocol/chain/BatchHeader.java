@@ -21,6 +21,9 @@ public record BatchHeader(int bank, PublicKey key, long sequence, Hash predecess
     /// The letters `rules4`, which an opening names for its branch before version 5 of the rules.
     public static final long NO_BRANCH = 0x72756c657334L;
 
+    /// The letters `win5`, which take the first half of the random bytes in an opening that names a branch.
+    private static final long KEEPS_THE_WINDOW = 0x77696e35L;
+
     public BatchHeader {
         MalformedException.require((sequence == 0) == (count == 0), "only an opening batch has no operations");
     }
@@ -45,8 +48,21 @@ public record BatchHeader(int bank, PublicKey key, long sequence, Hash predecess
         return isEarlierOpening() || (isOpening() && operationsRoot.b() != branch);
     }
 
+    /// Whether this is an opening of a gateway that names a branch of version 5 and still pays as under version 4, as
+    /// the preview of 6.0.0 does. Execution cannot refuse it, since that release's nodes execute version 5 and
+    /// would then sign other results than ours. So members do not vote for it.
+    public boolean opensWithoutTheWindow() {
+        return isOpening()
+                && !isEarlierOpening()
+                && operationsRoot.b() != NO_BRANCH
+                && operationsRoot.a() >>> Integer.SIZE != KEEPS_THE_WINDOW;
+    }
+
     static Hash marked(Hash nonce, long branch) {
-        return new Hash(nonce.a() ^ nonce.b() ^ nonce.c() ^ nonce.d(), branch, MARK_HIGH, MARK_LOW);
+        long random = nonce.a() ^ nonce.b() ^ nonce.c() ^ nonce.d();
+        if (branch != NO_BRANCH)
+            random = KEEPS_THE_WINDOW << Integer.SIZE | Integer.toUnsignedLong(Long.hashCode(random));
+        return new Hash(random, branch, MARK_HIGH, MARK_LOW);
     }
 
     /// The hash that names the batch. It covers the signature, so that no relay can spoil one unnoticed.

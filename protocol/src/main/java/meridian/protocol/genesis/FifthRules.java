@@ -9,7 +9,10 @@ public final class FifthRules {
     public static final int VERSION = 5;
 
     /// The empty file that a data folder gets before anything in a new form. It keeps earlier releases out.
-    public static final String FOLDER_MARK = "format-6";
+    public static final String FOLDER_MARK = "format-7";
+
+    /// What the preview of 6.0.0 writes in its place.
+    public static final String PREVIEW_FOLDER_MARK = "format-6";
 
     private FifthRules() {}
 

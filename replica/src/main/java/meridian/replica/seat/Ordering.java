@@ -305,7 +305,7 @@ public final class Ordering implements Part {
         node.health()
                 .heard(from, message, arrivedNanos, loop.wallMillis() - (loop.nanoTime() - arrivedNanos) / 1_000_000);
         switch (message) {
-            case RelayedBatch(var batch) when !isReadable(batch) -> {}
+            case RelayedBatch(var batch) when !mayBeOrdered(batch) -> {}
             case RelayedBatch(var batch)
             when service != null && service.seat().others().contains(from) -> {
                 admit(new Pooled(batch, arrivedNanos), service.relayed(from, batch) ? Source.AWAITED : Source.RELAYED);
@@ -322,13 +322,15 @@ public final class Ordering implements Part {
     }
 
     private void admitChecked(Pooled pooled) {
-        if (isReadable(pooled.batch()) && admit(pooled, Source.BANK)) checks.pooled(pooled.batch());
+        if (mayBeOrdered(pooled.batch()) && admit(pooled, Source.BANK)) checks.pooled(pooled.batch());
     }
 
-    /// By every release that may still run. No other reaches a block that this member votes for.
-    private boolean isReadable(Batch batch) {
+    /// Every release that may still run must be able to read it, and it must not let in a gateway that the switch has
+    /// shut out. No other batch reaches a block that this member votes for.
+    private boolean mayBeOrdered(Batch batch) {
         if (standing == null || !standing.membership().hasFourthRules())
             return !Operations.haveLongSeal(batch.operations());
+        if (batch.header().opensWithoutTheWindow()) return false;
         return standing.membership().hasFifthRules() || !Operations.haveCheck(batch.operations());
     }
 
@@ -349,7 +351,7 @@ public final class Ordering implements Part {
         node.shares().follow(next.banks(), next.roster(), next.commit().timeMillis());
         counts.follow(next);
         if (!rosterChanged) return;
-        batches.retain(next::mayPay);
+        batches.retain(batch -> next.mayPay(batch) && !batch.header().opensWithoutTheWindow());
         intake.follow(next.roster());
         execution.missedRestart().ifPresent(fence::missedRestartAt);
         fence.follow(next.roster(), next.height());

@@ -224,7 +224,7 @@ class RulesSwitchTest {
 
     @Test
     void anEarlierSparePaysThroughAnUpgradedWriterOnlyUntilTheSwitch() {
-        foundBelow(4);
+        foundBelow(5);
         SimBank bank = consortium.bank(0);
         SimGateway spare = bank.addSpare();
         consortium.network().alter(sent -> asEarlierSpare(spare, sent.isFrom(spare), sent.isTo(spare), sent.message()));
@@ -245,11 +245,11 @@ class RulesSwitchTest {
         consortium = Simulation.withSeed(1).rules(to - 1).standbys(1).banks(3).start();
     }
 
-    /// Its letters count from 2^62, and its openings come to nothing.
+    /// Its letters count from 3 * 2^61, and its openings come to nothing.
     private List<Message> asEarlierSpare(SimGateway spare, boolean isFrom, boolean isTo, Message message) {
         if (isFrom && message instanceof ClientMessage.Submit) return List.of();
         if (!isFrom && !isTo) return List.of(message);
-        long shift = isFrom ? -(1L << 61) : 1L << 61;
+        long shift = isFrom ? -(1L << 60) : 1L << 60;
         if (message instanceof ClientMessage.Relayed(long number, boolean toWriter))
             return List.of(new ClientMessage.Relayed(number + shift, toWriter));
         if (!(message instanceof ClientMessage.Relay relay)) return List.of(message);

@@ -27,7 +27,13 @@ public final class FolderLock implements AutoCloseable {
     public static final String UNFINISHED_RESTORE = "restore-unfinished";
 
     private static final Set<String> KNOWN_FORMATS = Set.of(
-            "format-1", "format-2", FORMAT, NewForms.FOLDER_MARK, FourthRules.FOLDER_MARK, FifthRules.FOLDER_MARK);
+            "format-1",
+            "format-2",
+            FORMAT,
+            NewForms.FOLDER_MARK,
+            FourthRules.FOLDER_MARK,
+            FifthRules.PREVIEW_FOLDER_MARK,
+            FifthRules.FOLDER_MARK);
 
     /// Closing any channel to a file drops the process's lock on it, so a second attempt from this JVM must be
     /// refused before it opens one.

@@ -27,15 +27,16 @@ import org.jspecify.annotations.Nullable;
 public record Letter(Kind kind, Hash opening, long spare, long line, long serial, Line.Frame frame, long restartHeight)
         implements Signable {
     /// Where a spare's count begins. It tells the spare's release, and any release takes any count.
-    static final long FIRST_SERIAL = 3L << 61;
+    static final long FIRST_SERIAL = 7L << 60;
 
-    private static final long FIRST_SERIAL_OF_RELEASE_4 = 1L << 62;
+    private static final long FIRST_SERIAL_OF_RELEASE_5 = 3L << 61;
 
-    /// Whether the spare is of a release before 4.0.0, which cannot run beside this one.
+    /// Whether the spare is of a release before 5.0.0, which cannot run beside this one.
     public boolean isOfOutdatedSpare() {
-        return serial < FIRST_SERIAL_OF_RELEASE_4;
+        return serial < FIRST_SERIAL_OF_RELEASE_5;
     }
 
+    /// Whether the spare pays as under version 4 of the rules, whichever version holds.
     public boolean isOfEarlierSpare() {
         return serial < FIRST_SERIAL;
     }

@@ -58,11 +58,6 @@ public final class Agents {
         return !hasNewForms && height <= provenHeight;
     }
 
-    /// The same for the switch to version 4.
-    boolean isBeforeFourthRules(long height) {
-        return view.fourth() == null && height <= provenHeight;
-    }
-
     boolean isProvenAt(long height) {
         return height <= provenHeight;
     }

@@ -8,8 +8,8 @@ import meridian.client.core.trust.Certificates;
 import meridian.client.core.write.Tenure;
 import meridian.protocol.agent.CurrentBranch;
 import meridian.protocol.agent.CutOver;
+import meridian.protocol.chain.BatchHeader;
 import meridian.protocol.committee.Committee;
-import meridian.protocol.crypto.Hash;
 import meridian.protocol.proof.Handover;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +21,6 @@ public final class Switchover {
     private final Tenure tenure;
     private final Rosters rosters;
     private final Agents agents;
-    /// This gateway's last opening that is known to be closed by the switch, whenever that comes.
-    private @Nullable Hash earlyOpening;
-
     private @Nullable Guess guess;
 
     /// It stands until the view is as new, or a ceremony may have voided it.
@@ -81,13 +78,10 @@ public final class Switchover {
     }
 
     /// Whether the writer may act on a spare's letter. What an earlier release forwards is signed only under an opening
-    /// from before the switch.
+    /// from before version 5.
     public boolean admits(Letter letter) {
-        if (!letter.isOfEarlierSpare()) return true;
-        if (letter.isOfOutdatedSpare()) return false;
-        if (tenure.state() == GatewayState.WRITING && agents.isBeforeFourthRules(beforeEpoch()))
-            earlyOpening = tenure.opening();
-        return letter.opening().equals(earlyOpening);
+        return !letter.isOfEarlierSpare()
+                || (!letter.isOfOutdatedSpare() && tenure.openedOn() == BatchHeader.NO_BRANCH);
     }
 
     /// A switch ends an epoch, and any opening that is known here was applied in this one at the latest.

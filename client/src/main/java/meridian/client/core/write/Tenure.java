@@ -271,7 +271,7 @@ public final class Tenure implements BankChain.Listener {
     }
 
     /// The branch that this life's opening names. No batch of this life applies on another.
-    long openedOn() {
+    public long openedOn() {
         return openedOn;
     }
 
