@@ -24,8 +24,10 @@ import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ProcessKind;
 import meridian.cli.cluster.Processes;
 import meridian.cli.cluster.Survey;
+import meridian.cli.message.OverHttp;
 import meridian.cli.payment.BankGateway;
 import meridian.gateway.iso.Drafts;
+import meridian.gateway.sdk.Messages;
 import meridian.testkit.load.BenchOptions;
 import meridian.testkit.load.Benchmark;
 import meridian.testkit.load.report.Report;
@@ -58,7 +60,7 @@ final class Story {
         try (var http = new ClusterHttp(cluster)) {
             payAndVerify(cluster);
             overdrawAndRetry(new BankGateway(cluster, http, "B01"));
-            payByMessage(cluster);
+            payByMessage(cluster, http);
             killUnderLoad(cluster, http);
             catchCheat(cluster, http);
         }
@@ -100,9 +102,10 @@ final class Story {
         if (!balance.equals("98750.00")) throw new CommandFailure("B01-1 holds " + balance + ", not 98750.00");
     }
 
-    private void payByMessage(Cluster cluster) throws IOException, InterruptedException {
+    private void payByMessage(Cluster cluster, ClusterHttp http) throws IOException, InterruptedException {
         Path proofs = dir.resolve("proofs");
-        try (var _ = new PayeeSystem(cluster, "B02", "B02-2")) {
+        var payees = new Messages(new OverHttp(http, cluster.gatewaysOf("B02")));
+        try (var _ = new PayeeSystem(payees, "B02", "B02-2")) {
             scene("A pacs.008 goes to the payee's bank, which accepts it. The payer can prove that");
             UUID accepted = UUID.randomUUID();
             run(true, "message", "send", "B03", draft(cluster, accepted, "B02-1"), "--proofs", proofs, "--dir", dir);
@@ -152,7 +155,7 @@ final class Story {
         if (!measuring.get()) load.get();
 
         Thread.sleep(LOAD_BEFORE_KILL);
-        String victim = new Survey(cluster, http).leader();
+        String victim = Survey.patient(cluster, http).leader();
         new Processes(cluster).kill(cluster.node(victim));
         Instant killedAt = Instant.now();
         say("Killed " + victim + " with SIGKILL");
@@ -162,7 +165,7 @@ final class Story {
 
     private void catchCheat(Cluster cluster, ClusterHttp http) throws IOException, InterruptedException {
         scene("Make the new leader sign two conflicting blocks");
-        String cheat = new Survey(cluster, http).leader();
+        String cheat = Survey.patient(cluster, http).leader();
         onCluster(true, "drill " + cheat + " equivocate");
         Instant cheatedAt = Instant.now();
         Entry watcher = cluster.node(ProcessKind.WATCHER.nameOf(1));
