@@ -5,7 +5,7 @@ import { shaped } from "../wire/json.js";
 const statusSchema = z.object({
   /** The ledger's. It is missing if a verdict or a request names no single payment, or a return's is not found yet. */
   id: z.string().optional(),
-  status: z.enum(["ACSC", "RJCT", "PDNG", "ALREADY_PAID"]),
+  status: z.enum(["ACSC", "RJCT", "PDNG"]),
   code: z.string().optional(),
   reason: z.string().optional(),
   /** The salt for the bank that pays, and the offer's `ref` for the other. */
@@ -20,8 +20,9 @@ const statusSchema = z.object({
 });
 
 /**
- * What a pacs.002 says of one transaction. `ACSC` and `RJCT` are final. `ALREADY_PAID` is neither: its id, or a transaction
- * like it, has paid at `paidAt`, and no resend changes that. Look that payment up before you refund anything or use a new id.
+ * What a pacs.002 says of one transaction. `ACSC` and `RJCT` are final. With the code `ALREADY_PAID` its id, or a
+ * transaction like it, has paid at `paidAt`. That is `PDNG` whatever the report says, and no resend changes it.
+ * Look that payment up before you refund anything or use a new id.
  */
 export type PaymentStatus = z.output<typeof statusSchema>;
 
@@ -46,8 +47,8 @@ export function statusesIn(report: string): PaymentStatus[] {
       const isAlreadyPaid = paidAt !== undefined && reason !== "message_not_saved";
       return shaped(statusSchema, {
         id: field("StsId")?.replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-"),
-        status: isAlreadyPaid ? "ALREADY_PAID" : status,
-        code: isAlreadyPaid ? undefined : field("Cd"),
+        status: isAlreadyPaid ? "PDNG" : status,
+        code: isAlreadyPaid ? "ALREADY_PAID" : field("Cd"),
         reason,
         ...(paidAt && { paidAt }),
         servicerRef: field("AcctSvcrRef"),

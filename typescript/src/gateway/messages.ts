@@ -85,7 +85,7 @@ export type OfferOutcome = z.output<typeof outcomeSchema>;
 export type InboxMessage = z.output<typeof messageSchema>;
 
 /**
- * The answer to a message. Until it `isFinal`, send the same bytes again. That does not change an `ALREADY_PAID`, or the
+ * The answer to a message. Until it `isFinal`, send the same bytes again. That does not change the code `ALREADY_PAID`, or the
  * reasons `id_expired` and `not_handled`.
  */
 export interface Sent {
@@ -157,7 +157,7 @@ export class Messages {
     const statuses = statusesIn(text);
     check(statuses.length > 0, "the answer is no status report");
     for (const { height } of statuses) this.#link.told(height ?? 0n);
-    const open = statuses.filter(({ status }) => status !== "ACSC" && status !== "RJCT");
+    const open = statuses.filter(({ status }) => status === "PDNG");
     return { isFinal: open.length === 0, isTaken: open.every(({ reason }) => reason === "queued"), statuses, text };
   }
 
@@ -306,7 +306,7 @@ export class Messages {
 
   /** The payer's, for a final status of a message with one transaction. `meridian message prove` takes a bulk. */
   async proofOfSent(xml: string, { id, status, servicerRef = "", verdict, pointer }: PaymentStatus): Promise<string> {
-    check(id !== undefined && (status === "ACSC" || status === "RJCT"), "this transaction has no final status");
+    check(id !== undefined && status !== "PDNG", "this transaction has no final status");
     const receipt = parseJson((await this.#link.receipt(id)).file);
     const signed = verdict === undefined ? {} : { verdict, roster: await this.#link.read("roster/proof") };
     const pointed = pointer === undefined ? {} : { pointer: parseJson((await this.#link.receipt(pointer)).file) };

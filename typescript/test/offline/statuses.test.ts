@@ -26,9 +26,9 @@ test("what has paid is a case of its own, and neither a rejection nor final", as
   assert.deepEqual(
     statuses.map(({ status, code, paidAt }) => [status, code, paidAt]),
     [
-      ["ALREADY_PAID", undefined, { height: 22n, index: 0n }],
-      ["ALREADY_PAID", undefined, { height: 23n, index: 1n }],
-      ["ALREADY_PAID", undefined, { height: 24n, index: 2n }],
+      ["PDNG", "ALREADY_PAID", { height: 22n, index: 0n }],
+      ["PDNG", "ALREADY_PAID", { height: 23n, index: 1n }],
+      ["PDNG", "ALREADY_PAID", { height: 24n, index: 2n }],
       ["PDNG", undefined, { height: 22n, index: 0n }],
       ["RJCT", "AM04", undefined],
     ],

@@ -30,7 +30,7 @@ public record Sent(List<Status> statuses, String text) {
     /// A gateway writes these with no prefix, and escapes all text.
     private static final Pattern ENTRY = Pattern.compile("(?s)<TxInfAndSts>.*?</TxInfAndSts>");
 
-    /// In place of the gateway's `RJCT` or `PDNG`: see [Status#isAlreadyPaid].
+    /// The code of a status that [Status#isAlreadyPaid].
     public static final String ALREADY_PAID = "ALREADY_PAID";
 
     /// The notes by which a gateway says where an id, or a transaction like this one, has paid.
@@ -40,8 +40,8 @@ public record Sent(List<Status> statuses, String text) {
     /// Text that it lacks is empty.
     ///
     /// @param id on the ledger, or null if no payment is meant
-    /// @param status `ACSC`, `RJCT`, `PDNG` or [Sent#ALREADY_PAID]; or else `delivered` or `pending`
-    /// @param code the ISO 20022 reason of a rejection
+    /// @param status `ACSC`, `RJCT` or `PDNG`; or else `delivered` or `pending`
+    /// @param code the ISO 20022 reason of a rejection, or [Sent#ALREADY_PAID]
     /// @param servicerRef the salt for the bank that pays, and the offer's `ref` for the other
     /// @param position `height/index` of the operation that decided it
     /// @param verdict as the payee's bank signed it, in Base64. Only the call that heard it has it
@@ -56,13 +56,13 @@ public record Sent(List<Status> statuses, String text) {
             String verdict,
             String paidAt) {
         public boolean isFinal() {
-            return !status.equals("PDNG") && !status.equals("pending") && !isAlreadyPaid();
+            return !status.equals("PDNG") && !status.equals("pending");
         }
 
-        /// Its id, or a transaction like it, has paid at [#paidAt]. It is neither final nor rejected, and no
-        /// resend changes that. Look that payment up before you refund anything or use a new id.
+        /// Its id, or a transaction like it, has paid at [#paidAt]. It is `PDNG` whatever the report says,
+        /// and no resend changes that. Look that payment up before you refund it or use a new id.
         public boolean isAlreadyPaid() {
-            return status.equals(ALREADY_PAID);
+            return code.equals(ALREADY_PAID);
         }
 
         /// It waits on two disks, and goes without being sent again.
@@ -109,8 +109,8 @@ public record Sent(List<Status> statuses, String text) {
             boolean isAlreadyPaid = !paidAt.isEmpty() && !reason.equals(Settlement.NOT_SAVED);
             return new Status(
                     id.isEmpty() ? null : Pacs002.idIn(id),
-                    isAlreadyPaid ? ALREADY_PAID : status,
-                    isAlreadyPaid ? "" : entry.text("StsRsnInf", "Rsn", "Cd"),
+                    isAlreadyPaid ? "PDNG" : status,
+                    isAlreadyPaid ? ALREADY_PAID : entry.text("StsRsnInf", "Rsn", "Cd"),
                     reason,
                     entry.text("AcctSvcrRef"),
                     entry.text("ClrSysRef"),

@@ -59,8 +59,8 @@ class SentTest {
         assertEquals(
                 List.of("ALREADY_PAID 22/0", "ALREADY_PAID 23/1", "ALREADY_PAID 24/2"),
                 sent.statuses().stream()
-                        .filter(each -> each.isAlreadyPaid() && !each.isRejected() && !each.isFinal())
-                        .map(each -> each.status() + each.code() + " " + each.paidAt())
+                        .filter(each -> each.isAlreadyPaid() && each.status().equals("PDNG") && !each.isFinal())
+                        .map(each -> each.code() + " " + each.paidAt())
                         .toList());
     }
 

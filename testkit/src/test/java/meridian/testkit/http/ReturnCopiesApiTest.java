@@ -1,6 +1,7 @@
 package meridian.testkit.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.iso.IsoDocuments.account;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
@@ -132,7 +133,7 @@ class ReturnCopiesApiTest extends FollowUpsOverHttp {
         assertEquals(paid.id(), early == null ? paid.id() : early);
 
         String waiting = pacs004("M", part("S", byTxId("T21"), "2", tag("IntrBkSttlmDt", "2999-01-01")));
-        cancel("B02", heard(waiting).id());
+        cancel("B02", idOf(heard(waiting)));
         assertEquals("RJCT DS02", send("B02", pacs004("M", part("S", byTxId("T21"), "2"))));
     }
 
@@ -149,23 +150,21 @@ class ReturnCopiesApiTest extends FollowUpsOverHttp {
                 .statuses();
         String ofFirst = ofMessage("M22") + tag("OrgnlEndToEndId", "NOTPROVIDED");
         for (String quote : List.of(
-                ofFirst + reference(paid.get(1).id()),
-                ofFirst + reference(paid.get(2).id()),
-                tag("OrgnlUETR", paid.get(2).id()) + reference(paid.get(1).id()),
-                tag("OrgnlUETR", randomUUID()) + reference(paid.get(1).id()),
+                ofFirst + reference(idOf(paid.get(1))),
+                ofFirst + reference(idOf(paid.get(2))),
+                tag("OrgnlUETR", idOf(paid.get(2))) + reference(idOf(paid.get(1))),
+                tag("OrgnlUETR", randomUUID()) + reference(idOf(paid.get(1))),
                 tag("OrgnlUETR", randomUUID())
                         + tag("OrgnlClrSysRef", paid.get(1).position()))) {
             assertEquals("PDNG conflicting_identifiers", send("B02", pacs004("M", part("R", quote, "1"))), quote);
         }
-        assertFalse(send("B03", pacs028(ofFirst + reference(paid.get(1).id()))).contains("ACSC"));
+        assertFalse(send("B03", pacs028(ofFirst + reference(idOf(paid.get(1))))).contains("ACSC"));
 
-        String ofThird = ofMessage("M22")
-                + tag("OrgnlEndToEndId", "E")
-                + reference(paid.get(2).id());
+        String ofThird = ofMessage("M22") + tag("OrgnlEndToEndId", "E") + reference(idOf(paid.get(2)));
         Sent.Status returned = heard(pacs004("back", part("R", ofThird, "1")));
         assertEquals("ACSC", returned.status());
         String aboutIt = tag("OrgnlGrpInf", tag("OrgnlMsgId", "back") + tag("OrgnlMsgNmId", "pacs.004.001.10"));
-        assertEquals("ACSC", send("B02", pacs028(aboutIt + reference(returned.id()))));
+        assertEquals("ACSC", send("B02", pacs028(aboutIt + reference(idOf(returned)))));
         assertEquals(
                 "ACSC",
                 send("B02", pacs004("M", part("R", ofFirst + reference(randomUUID()), "2"))),
@@ -214,6 +213,10 @@ class ReturnCopiesApiTest extends FollowUpsOverHttp {
 
         assertEquals("PDNG unknown_bank, PDNG possible_duplicate", send("B02", rows));
         assertEquals("992.00", balance("B03-27"));
+    }
+
+    private static UUID idOf(Sent.Status status) {
+        return requireNonNull(status.id());
     }
 
     private Sent.Status heard(String xml) throws Exception {
