@@ -305,8 +305,9 @@ export class Messages {
   }
 
   /** The payer's, for a final status of a message with one transaction. `meridian message prove` takes a bulk. */
-  async proofOfSent(xml: string, { id, status, servicerRef = "", verdict, pointer }: PaymentStatus): Promise<string> {
-    check(id !== undefined && status !== "PDNG", "this transaction has no final status");
+  async proofOfSent(xml: string, sent: PaymentStatus): Promise<string> {
+    const { id, status, reason, servicerRef = "", verdict, pointer } = sent;
+    check(id !== undefined && (status !== "PDNG" || reason === "id_reused"), "this transaction has no final status");
     const receipt = parseJson((await this.#link.receipt(id)).file);
     const signed = verdict === undefined ? {} : { verdict, roster: await this.#link.read("roster/proof") };
     const pointed = pointer === undefined ? {} : { pointer: parseJson((await this.#link.receipt(pointer)).file) };

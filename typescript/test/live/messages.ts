@@ -107,6 +107,7 @@ export async function payByMessage(payer: Gateway, payee: Gateway, verify: (proo
   assert.notEqual((await pending).statuses[0]?.status, "ACSC");
   const [reused] = (await payer.messages.send(offered.xml)).statuses;
   assert.ok(reused);
+  assert.deepEqual([reused.status, reused.code], ["PDNG", "ALREADY_PAID"]);
   assert.match(verify(await payer.messages.proofOfSent(offered.xml, reused)), /^RJCT AM05/);
 
   await assert.rejects(payee.statement(1n), { code: "day_not_closed" });

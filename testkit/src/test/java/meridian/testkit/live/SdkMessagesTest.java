@@ -247,7 +247,7 @@ class SdkMessagesTest extends EmbeddedBanks {
         Path report = dir.resolve("reused.report.xml");
 
         cluster.run("message send B04", file, "--proofs", dir, "--report", report)
-                .failedWith("AM05");
+                .failedWith("has paid at");
         assertEquals(
                 "AM05",
                 verify(Json.parse(Files.readAllBytes(dir.resolve(id + ".json"))))
@@ -258,7 +258,7 @@ class SdkMessagesTest extends EmbeddedBanks {
         // As when a copy is rejected because another id has paid.
         Files.writeString(report, Files.readString(report).replaceFirst("<StsId>.{8}", "<StsId>12345678"));
         Path none = dir.resolve("none");
-        cluster.run("message prove B04", file, report, "--proofs", none).succeeded();
+        cluster.run("message prove B04", file, report, "--proofs", none).failedWith("has paid at");
         assertEquals(List.of(), List.of(none.toFile().list()));
     }
 
@@ -302,6 +302,26 @@ class SdkMessagesTest extends EmbeddedBanks {
         Files.writeString(file, "id,from,to,amount\n%s,B05-1,B02-1,0.01\n".formatted(id));
         cluster.run("submit", file).succeeded();
         cluster.run("message return B02 " + id + " 2.00 --id N-2 --payer B04").succeeded();
+    }
+
+    @Test
+    void aRespelledResendKeepsTheProofThatHasASalt() throws Exception {
+        UUID id = UUID.randomUUID();
+        Path plain =
+                Files.writeString(dir.resolve("paid.csv"), "id,from,to,amount\n%s,B04-1,B02-1,9.00\n".formatted(id));
+        cluster.run("submit", plain).succeeded();
+        String draft = new String(Drafts.returnOf(id, "S-1", BigDecimal.ONE, "EUR", "AC04"), UTF_8);
+        Path proofs = dir.resolve("respelled");
+
+        for (String date : List.of("2026-01-05", "2026-01-05Z")) {
+            String dated = draft.replace(
+                    "</RtrdIntrBkSttlmAmt>", "</RtrdIntrBkSttlmAmt><IntrBkSttlmDt>" + date + "</IntrBkSttlmDt>");
+            cluster.run("message send B02", Files.writeString(dir.resolve("dated.xml"), dated), "--proofs", proofs)
+                    .succeeded();
+            JsonNode proof =
+                    Json.parse(Files.readAllBytes(proofs.toFile().listFiles()[0].toPath()));
+            assertEquals("ACSC", verify(proof).value().status().status(), date);
+        }
     }
 
     @Test
