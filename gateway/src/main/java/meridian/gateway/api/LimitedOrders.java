@@ -1,8 +1,11 @@
 package meridian.gateway.api;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +82,9 @@ final class LimitedOrders {
     }
 
     private CompletableFuture<Answers> submitBut(Map<Integer, Obstacle> refusals, @Nullable Turn turn, Await await) {
+        // What could not be counted comes again. Nothing may overtake it, and without it the call cannot take its turn.
+        if (refusals.containsValue(Obstacle.UNDER_WAY))
+            return completedFuture(new Listed(Collections.nCopies(operations.size(), refusal(Obstacle.UNDER_WAY))));
         var admitted = new ArrayList<Operation>(operations.size());
         for (int at = 0; at < operations.size(); at++) {
             if (!refusals.containsKey(at)) admitted.add(operations.get(at));
@@ -87,9 +93,7 @@ final class LimitedOrders {
                 .filter(Obstacle::isLimit)
                 .findFirst()
                 .ifPresent(why -> Audit.logDenial(call.caller().name(), refusals.size() + " operations", why.label()));
-        // What could not be counted comes again, and nothing may overtake it.
-        Turn passed = refusals.containsValue(Obstacle.UNDER_WAY) ? null : turn;
-        return gateway.submit(Operations.pack(gateway.bank(), admitted), passed, await, call.writeTimeout())
+        return gateway.submit(Operations.pack(gateway.bank(), admitted), turn, await, call.writeTimeout())
                 .thenApplyAsync(
                         answers -> {
                             giveBack(admitted, answers);

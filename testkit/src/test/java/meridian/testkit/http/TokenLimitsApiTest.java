@@ -129,6 +129,33 @@ class TokenLimitsApiTest extends FollowUpsOverHttp {
     }
 
     @Test
+    void nothingOfACallThatCannotBeCountedIsSentOutOfItsTurn() throws Exception {
+        var _ = limit("B01", "max_amount 10.00");
+        UUID small = randomUUID();
+        String call = "[" + transfer(randomUUID(), "B01-9", "B02-9", "10.01") + ","
+                + transfer(small, "B01-9", "B02-9", "1.00") + "]";
+        String turn = "&label=" + randomUUID() + "&after=" + randomUUID();
+
+        Answer answer = ledger.asBank("B01", "/v1/transfers?timeout_ms=0" + turn, call.replace('\'', '"'));
+
+        assertEquals(200, answer.status(), answer.text());
+        assertEquals("applied", submit("B01", transfer(randomUUID(), "B01-9", "B02-9", "1.00")));
+        assertUnused("B01", small);
+    }
+
+    @Test
+    void aTokenWithASumPaysThoughItsCallerNeverWaits() throws Exception {
+        var _ = allow("B03", "5.00");
+        String call = transfer(randomUUID(), "B03-9", "B02-9", "1.00").replace('\'', '"');
+
+        SmallLedger.await(
+                "it is applied",
+                () -> ledger.asBank("B03", "/v1/transfers?timeout_ms=0", call)
+                        .field("status")
+                        .equals("applied"));
+    }
+
+    @Test
     void aLinkedGroupIsAdmittedWholeOrNotAtAll() throws Exception {
         BigDecimal before = allow("B01", "10.00");
         assertEquals(
