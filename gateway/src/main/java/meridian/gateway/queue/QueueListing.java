@@ -65,6 +65,8 @@ record QueueListing(QueueGround ground, QueueTurns turns, QueueRunner runner) {
         if (runner.isSilent(terms.lane())) return Obstacle.PAYEE_SILENT.label();
         QueueTurns.Result last = turns.resultOf(terms.name());
         String reason = last == null ? "" : last.settlement().answer().reason();
-        return Obstacle.labelled(reason).isPresent() ? reason : QueueReasons.ITS_TURN;
+        boolean isStopped = reason.equals(QueueReasons.ACCOUNT_MOVED)
+                || Obstacle.labelled(reason).isPresent();
+        return isStopped ? reason : QueueReasons.ITS_TURN;
     }
 }

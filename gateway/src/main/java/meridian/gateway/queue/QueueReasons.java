@@ -17,6 +17,9 @@ public final class QueueReasons {
     /// Nothing stops it but those ahead of it.
     public static final String ITS_TURN = "its_turn";
 
+    /// The directory now gives its debtor another account than the one for which it was checked and queued.
+    static final String ACCOUNT_MOVED = "account_moved";
+
     static final String UNAVAILABLE = "unavailable";
 
     private QueueReasons() {}

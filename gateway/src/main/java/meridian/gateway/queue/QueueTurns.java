@@ -163,6 +163,12 @@ final class QueueTurns {
             leave(turn, why);
             return;
         }
+        if (errand == Errand.OFFER
+                && !text.terms().from().equals(payment.instruction().from())) {
+            keepPending(turn, QueueReasons.ACCOUNT_MOVED);
+            later(turn, QueueReasons.ACCOUNT_MOVED);
+            return;
+        }
         DayCount count = text.count();
         if (errand == Errand.EXPIRE)
             send(turn, payment.with(payment.instruction().stoppedBy(Obstacle.NOT_PAID_IN_TIME)), text);
