@@ -29,6 +29,7 @@ import meridian.gateway.mirror.Place;
 import meridian.gateway.mirror.Shelf;
 import meridian.gateway.payer.BankPayer;
 import meridian.gateway.queue.QueueTurns.Result;
+import meridian.gateway.record.PaymentLog;
 import org.jspecify.annotations.Nullable;
 
 /// Takes the transactions of one call that may wait or may be waiting. It stores those that are new, and answers each
@@ -129,14 +130,18 @@ final class QueueIntake {
         return deposit.agree(access, ledger, true).exceptionally(_ -> null);
     }
 
-    /// Only under the bank's secret, and otherwise its first offer gives it its row.
-    private void record(Slot slot, QueueTerms terms) {
+    /// Says whether the record has them on two disks. It notes them only under the bank's secret, and otherwise a
+    /// payment's first offer gives it its row.
+    private CompletableFuture<Boolean> record() {
         SaltKeys keys = ground.means().keys();
-        if (!keys.deposit().isAgreed(ground.gateway().post())) return;
-        Seal seal = keys.seal(slot.name.content());
-        ground.means()
-                .log()
-                .queued(ground.gateway().bank(), slot.payment, slot.xml, terms.id(), seal, terms.deadlineMs());
+        if (!keys.deposit().isAgreed(ground.gateway().post())) return CompletableFuture.completedFuture(true);
+        var waiting = new ArrayList<PaymentLog.Waiting>();
+        for (Stored each : stored) {
+            QueueTerms terms = each.entry.terms();
+            Seal seal = keys.seal(each.slot.name.content());
+            waiting.add(new PaymentLog.Waiting(each.slot.payment, each.slot.xml, terms.id(), seal, terms.deadlineMs()));
+        }
+        return ground.means().log().queued(ground.gateway().bank(), waiting);
     }
 
     private CompletableFuture<BitSet> knownAmong(List<Slot> slots) {
@@ -273,14 +278,10 @@ final class QueueIntake {
         if (stored.isEmpty()) return;
         stored.forEach(each -> each.slot.leavePending(QueueReasons.ON_ONE_DISK));
         // Also for a resend, since the gateway may have been killed between the row and the note.
-        stored.forEach(each -> record(each.slot, each.entry.terms()));
-        CompletableFuture<?> noted = ground.means().log().onceSaved(true, true);
+        CompletableFuture<Boolean> noted = record();
         List<Place> places = stored.stream().map(each -> each.entry.place()).toList();
         await(
-                ground.store()
-                        .mirror
-                        .areOnTwoDisks(places, FOR_A_SECOND_DISK)
-                        .thenCombine(noted, (isSafe, _) -> isSafe),
+                ground.store().mirror.areOnTwoDisks(places, FOR_A_SECOND_DISK).thenCombine(noted, Boolean::logicalAnd),
                 isSafe -> {
                     for (Stored each : stored) {
                         String reason = each.slot.answer.settlement().answer().reason();

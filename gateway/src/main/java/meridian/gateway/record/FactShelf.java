@@ -16,8 +16,8 @@ public interface FactShelf {
     /// Completes once all that was put would survive the death of the process. It fails while the store does.
     CompletableFuture<?> flush();
 
-    /// Like [#put] and [#flush], and then it waits a moment for a second disk to have these facts.
-    CompletableFuture<?> putTwice(long keepUntilMs, List<byte[]> facts);
+    /// Like [#put] and [#flush], and then it waits a moment for a second disk to have these facts, and says if one has.
+    CompletableFuture<Boolean> putTwice(long keepUntilMs, List<byte[]> facts);
 
     /// It may wait for the disk. Null if the fact has run out or is lost.
     byte @Nullable [] read(Bytes place);

@@ -52,7 +52,7 @@ public record MirroredFacts(Mirror mirror) implements FactShelf {
     }
 
     @Override
-    public CompletableFuture<?> putTwice(long keepUntilMs, List<byte[]> facts) {
+    public CompletableFuture<Boolean> putTwice(long keepUntilMs, List<byte[]> facts) {
         return mirror.putAll(Shelf.TEXTS, keepUntilMs, facts)
                 .thenCompose(places -> mirror.areOnTwoDisks(places, SECOND_DISK_PATIENCE));
     }

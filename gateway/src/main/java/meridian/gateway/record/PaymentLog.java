@@ -3,9 +3,11 @@ package meridian.gateway.record;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -70,15 +72,33 @@ public final class PaymentLog {
     public void offered(Outgoing payment, Ticket ticket, Seal seal) {
         if (shelf == null) return;
         var subject = new RowSubject(true, payment.payee, ticket.id(), ticket.ref(), payment.instruction.amount());
-        putText(subject, false, 0, seal, payment.fields, payment.xml);
+        putText(subject, seal, payment.fields, payment.xml);
     }
 
-    /// It waits in this bank's queue, until that time at the latest.
-    public void queued(int bank, Payment payment, byte[] xml, UUID id, Seal seal, long deadlineMs) {
-        if (shelf == null) return;
-        RowSubject subject = sentBy(
-                bank, payment.payeeBank(), id, seal, payment.instruction().amount());
-        putText(subject, true, deadlineMs, seal, TextFields.of(payment), xml);
+    /// A payment that waits in this bank's queue, until its deadline at the latest.
+    public record Waiting(Payment payment, byte[] xml, UUID id, Seal seal, long deadlineMs) {}
+
+    /// Says whether their texts are on two disks. Nobody sends such a payment again, so only its text leads the record
+    /// to its end.
+    public CompletableFuture<Boolean> queued(int bank, List<Waiting> payments) {
+        CompletableFuture<Boolean> areSafe = completedFuture(true);
+        if (shelf == null) return areSafe;
+        var byDay = new TreeMap<Long, List<byte[]>>();
+        for (Waiting each : payments) {
+            RowSubject subject = sentBy(
+                    bank,
+                    each.payment.payeeBank(),
+                    each.id,
+                    each.seal,
+                    each.payment.instruction().amount());
+            var text = textOf(subject, true, each.deadlineMs, each.seal, TextFields.of(each.payment), each.xml);
+            byDay.computeIfAbsent(keptUntilMs(text) / RowKey.DAY_MS, _ -> new ArrayList<>())
+                    .add(text.encoded());
+        }
+        for (var day : byDay.entrySet())
+            areSafe = areSafe.thenCombine(
+                    shelf.putTwice(day.getKey() * RowKey.DAY_MS, day.getValue()), Boolean::logicalAnd);
+        return areSafe.exceptionally(_ -> false);
     }
 
     /// A payment of this bank has ended, or has been submitted unasked and is pending.
@@ -97,7 +117,7 @@ public final class PaymentLog {
         if (seal == null) return;
         RowSubject subject = sentBy(view.bank(), payment.payee, settlement.id(), seal, sent.amount());
         if (offered == null || !offered.ref().equals(subject.ref()))
-            putText(subject, false, 0, seal, payment.fields, payment.xml);
+            putText(subject, seal, payment.fields, payment.xml);
         putIfRejected(subject, settlement, view);
     }
 
@@ -128,8 +148,6 @@ public final class PaymentLog {
         RowSubject subject = sentBy(view.bank(), receiver, settlement.id(), seal, amount);
         putText(
                 subject,
-                false,
-                0,
                 seal,
                 TextFields.of(
                         sent, original != null ? original : sent.original().id()),
@@ -277,9 +295,13 @@ public final class PaymentLog {
         return xml.size() <= MOST_XML_BYTES ? xml : EMPTY;
     }
 
-    private void putText(
+    private void putText(RowSubject subject, Seal seal, TextFields fields, byte[] xml) {
+        put(textOf(subject, false, 0, seal, fields, xml));
+    }
+
+    private RecordFact.Text textOf(
             RowSubject subject, boolean isQueued, long deadlineMs, Seal seal, TextFields fields, byte[] xml) {
-        put(new RecordFact.Text(
+        return new RecordFact.Text(
                 subject,
                 clock.getAsLong(),
                 isQueued,
@@ -289,19 +311,19 @@ public final class PaymentLog {
                 EMPTY,
                 null,
                 fields,
-                fitting(new Bytes(xml))));
+                fitting(new Bytes(xml)));
+    }
+
+    private long keptUntilMs(RecordFact.Text text) {
+        return Math.clamp(text.deadlineMs(), text.timeMs(), text.timeMs() + 366 * RowKey.DAY_MS) + lifeMs;
     }
 
     private void put(RecordFact fact) {
         if (shelf == null) return;
-        long nowMs = clock.getAsLong();
-        if (fact instanceof RecordFact.Text text) {
-            long lastMs = Math.clamp(text.deadlineMs(), nowMs, nowMs + 366 * RowKey.DAY_MS);
+        if (fact instanceof RecordFact.Text text)
             shelf.put(
-                    lastMs + lifeMs,
+                    keptUntilMs(text),
                     new Writer(512 + text.xml().size()).put(text).toBytes());
-        } else {
-            shelf.put(nowMs + lifeMs, fact.encoded());
-        }
+        else shelf.put(clock.getAsLong() + lifeMs, fact.encoded());
     }
 }

@@ -2,14 +2,19 @@ package meridian.gateway.record;
 
 import meridian.gateway.iso.Kind;
 import meridian.protocol.operation.AccountId;
+import org.jspecify.annotations.Nullable;
 
 /// What a search asks for. A row must fit all that is given.
 public final class PaymentQuery {
     public static final int MOST_ROWS = 500;
 
+    private static final RowKey END = RowKey.before(RowKey.Stage.OPEN, Long.MAX_VALUE);
+
     private final SearchTerms terms = new SearchTerms();
     private long fromMs;
-    private RowKey below = RowKey.before(RowKey.Stage.OPEN, Long.MAX_VALUE);
+    private RowKey until = END;
+    private RowKey position = END;
+    private @Nullable SearchStart start;
     private boolean isOnlyOpen;
     private boolean isSelective;
     private final int limit;
@@ -84,19 +89,39 @@ public final class PaymentQuery {
 
     /// That time itself is left out.
     public PaymentQuery until(long timeMs) {
-        return below(RowKey.before(RowKey.Stage.OPEN, Math.max(0, timeMs)));
+        until = RowKey.before(RowKey.Stage.OPEN, Math.clamp(timeMs, 0, until.timeMs()));
+        return this;
     }
 
     /// Goes on after a page that any of the bank's gateways has given.
     ///
     /// @throws IllegalArgumentException if it is none
     public PaymentQuery after(String page) {
-        return below(OpaqueText.read(page, RowKey::read));
+        return OpaqueText.read(page, in -> {
+            position = RowKey.read(in);
+            start = SearchStart.read(in);
+            return this;
+        });
     }
 
-    private PaymentQuery below(RowKey key) {
-        if (key.compareTo(below) < 0) below = key;
-        return this;
+    static String pageAfter(RowKey last, SearchStart start) {
+        return OpaqueText.of(out -> out.put(last).put(start));
+    }
+
+    /// Null for a first page.
+    @Nullable
+    SearchStart start() {
+        return start;
+    }
+
+    /// For all rows that fit and may have ended since the first page. Null if no such row can fit.
+    @Nullable
+    PaymentQuery sinceTheStart(int most) {
+        if (start == null || isOnlyOpen) return null;
+        var since = new PaymentQuery(most, false).from(fromMs).from(start.earliestMs());
+        since.terms.all(terms());
+        since.until = until;
+        return since;
     }
 
     long[] terms() {
@@ -108,7 +133,7 @@ public final class PaymentQuery {
     }
 
     RowKey below() {
-        return below;
+        return position.compareTo(until) < 0 ? position : until;
     }
 
     /// The index still lists as open what has ended since, so it is then quicker to read all that are open.

@@ -76,7 +76,7 @@ public final class PaymentRecord {
     public record Found(
             List<RecordedPayment> payments, @Nullable String next, long asOf, boolean isComplete) {}
 
-    private record Searchable(RecordSearch.Snapshot rows, long asOf, boolean isComplete) {}
+    private record Searchable(RecordSearch.Snapshot rows, SearchStart start, boolean isComplete) {}
 
     /// Waits on the loop for a condition, or else for its time.
     private record Waiter(BiPredicate<RecordLife, Boolean> isDue, long endNanos, CompletableFuture<RecordLife> done) {}
@@ -177,6 +177,7 @@ public final class PaymentRecord {
     public CompletableFuture<Found> search(PaymentQuery query, Duration patience, Executor threads) {
         long height = ground.gateway.status().height();
         long endNanos = loop.nanoTime() + patience.toNanos();
+        long startMs = loop.wallMillis();
         return log.onceSaved(query, true)
                 .thenCompose(_ -> once(
                         (present, _) -> hasFeedThrough(height, present.reach()) && !present.expectsFacts(), patience))
@@ -190,13 +191,18 @@ public final class PaymentRecord {
                                             && hasFeedThrough(height, reach)
                                             && reach.hasAllFacts()
                                             && ground.gateway.status().quorum();
-                                    return new Searchable(present.snapshot(), reach.height(), isComplete);
+                                    var start = new SearchStart(reach.height(), reach.feedMs(), startMs);
+                                    return new Searchable(present.snapshot(), start, isComplete);
                                 },
                                 loop::post))
                 .thenApplyAsync(
                         taken -> {
-                            RecordSearch.Found found = new RecordSearch(taken.rows, query).run();
-                            return new Found(found.payments(), found.next(), taken.asOf, taken.isComplete);
+                            RecordSearch.Found found = new RecordSearch(taken.rows, query).run(taken.start);
+                            return new Found(
+                                    found.payments(),
+                                    found.next(),
+                                    taken.start.height(),
+                                    taken.isComplete && found.isWhole());
                         },
                         threads);
     }

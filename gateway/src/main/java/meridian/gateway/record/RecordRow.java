@@ -175,6 +175,21 @@ record RecordRow(
                 subject.ref().low());
     }
 
+    /// Null if it had none.
+    @Nullable
+    RowKey keyWhileOpen() {
+        return new RecordRow(subject, texts, null, null, accepted, 0).key();
+    }
+
+    /// As if it had first been seen then.
+    RecordRow datedAt(long timeMs) {
+        var later = new ArrayList<TextAt>();
+        for (TextAt each : texts)
+            later.add(
+                    new TextAt(each.place, Math.max(each.timeMs, timeMs + later.size()), each.message, each.isQueued));
+        return new RecordRow(subject, later, paid, rejection, accepted, owedMs);
+    }
+
     static RecordRow read(Reader in) {
         return new RecordRow(
                 RowSubject.read(in),

@@ -1,6 +1,7 @@
 package meridian.gateway.record;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,6 +20,9 @@ final class RecordSearch {
     private static final int MOST_SEGMENTS = 1024;
     private static final long MOST_BYTES = 4 << 20;
 
+    /// Of the rows that have ended since a search's first page.
+    private static final int MOST_ENDED_SINCE = 20_000;
+
     /// What the writer had in memory at one moment.
     ///
     /// @param heldTerms those of the held rows' texts by position, where it had them
@@ -30,7 +34,8 @@ final class RecordSearch {
             List<long @Nullable []> heldTerms) {}
 
     /// @param next null if there are no more
-    record Found(List<RecordedPayment> payments, @Nullable String next) {}
+    /// @param isWhole false if so many rows have ended since the first page that some may be missing
+    record Found(List<RecordedPayment> payments, @Nullable String next, boolean isWhole) {}
 
     private final Snapshot snapshot;
     private final RecordTables record;
@@ -48,7 +53,27 @@ final class RecordSearch {
         sought = query.terms();
     }
 
-    Found run() {
+    /// @param now counts only for a first page
+    Found run(SearchStart now) {
+        gather();
+        SearchStart start = requireNonNullElse(query.start(), now);
+        return page(start, addThoseEndedSince(start));
+    }
+
+    /// Says whether it has seen them all.
+    private boolean addThoseEndedSince(SearchStart start) {
+        PaymentQuery since = query.sinceTheStart(MOST_ENDED_SINCE);
+        if (since == null) return true;
+        var ended = new RecordSearch(snapshot, since);
+        ended.gather();
+        ended.best.forEach((key, row) -> {
+            RowKey was = start.isBeforeTheEndOf(key) && key.compareTo(query.below()) >= 0 ? row.keyWhileOpen() : null;
+            if (was != null && isWanted(was)) keep(was, row);
+        });
+        return ended.best.size() <= MOST_ENDED_SINCE;
+    }
+
+    private void gather() {
         for (int i = snapshot.held.size() - 1; i >= 0; i--) {
             RecordRow row = snapshot.held.get(i);
             consider(requireNonNull(row.key()), row, snapshot.heldTerms.get(i));
@@ -64,7 +89,6 @@ final class RecordSearch {
             }
             searchSegments();
         }
-        return page();
     }
 
     static long[] termsOf(List<RecordFact.Text> texts) {
@@ -125,6 +149,10 @@ final class RecordSearch {
             if (!SearchTerms.hasAll(terms.toArray(), sought)) return;
         }
         if (row.isOpen()) foundOpen.add(row.subject().name());
+        keep(key, row);
+    }
+
+    private void keep(RowKey key, RecordRow row) {
         best.put(key, row);
         if (best.size() > query.limit() + 1) best.pollFirstEntry();
     }
@@ -142,7 +170,7 @@ final class RecordSearch {
                 || (best.size() > query.limit() && timeMs < best.firstKey().timeMs());
     }
 
-    private Found page() {
+    private Found page(SearchStart start, boolean isWhole) {
         var payments = new ArrayList<RecordedPayment>();
         long bytes = 0;
         RowKey last = null;
@@ -152,6 +180,7 @@ final class RecordSearch {
             payments.add(RecordedPayment.of(newest.getValue(), record.textsOf(newest.getValue(), query.withXml())));
             bytes += payments.getLast().bytes();
         }
-        return new Found(payments, best.isEmpty() || last == null ? null : OpaqueText.of(last));
+        return new Found(
+                payments, best.isEmpty() || last == null ? null : PaymentQuery.pageAfter(last, start), isWhole);
     }
 }

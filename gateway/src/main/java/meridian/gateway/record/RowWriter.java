@@ -78,6 +78,7 @@ final class RowWriter {
     private int restarts;
     private long arrival;
     private long firstDay;
+    private long today;
     private long sealedMs = NEVER;
     private boolean hasOldNews = true;
 
@@ -121,7 +122,9 @@ final class RowWriter {
             RecordFact fact = RecordFact.read(new Reader(each.fact()), false);
             Draft draft = draftOf(fact.subject());
             take(fact, each.place(), draft);
-            if (draft.row.isOpen() && draft.stored == null && !draft.row.texts().isEmpty()) hold(draft, nowMs);
+            List<RecordRow.TextAt> texts = draft.row.texts();
+            boolean isYoung = !texts.isEmpty() && texts.getFirst().timeMs() >= firstMs();
+            if (draft.row.isOpen() && draft.stored == null && isYoung) hold(draft, nowMs);
             else write(draft);
         }
         arrival = batch.number() + 1;
@@ -159,9 +162,11 @@ final class RowWriter {
     /// The next page of the feed.
     void take(List<FeedEntry> entries, long throughHeight) {
         for (FeedEntry entry : entries) {
-            if (!isOfPayment(entry) || entry.timeMs() < firstMs()) continue;
+            if (!isOfPayment(entry)) continue;
             RowSubject subject = RowSubject.of(entry);
             Draft draft = draftOf(subject);
+            // An entry that is too old to keep still ends a row that has been kept open.
+            if (entry.timeMs() < firstMs() && (draft.stored == null || !draft.row.isOpen())) continue;
             RecordRow.Paid earlier = draft.row.paid();
             boolean isRepeat =
                     earlier != null && (earlier.height() != entry.height() || earlier.index() != entry.index());
@@ -196,16 +201,21 @@ final class RowWriter {
         return hasChanges;
     }
 
-    /// Drops the days that are over.
+    /// Drops the days that are over. Their rows that may still be paid or rejected are dated today instead.
     void trim(long nowMs, long lifeDays) {
-        long today = nowMs / RowKey.DAY_MS;
+        today = nowMs / RowKey.DAY_MS;
         if (today - lifeDays <= firstDay) return;
         firstDay = today - lifeDays;
         hasOldNews = true;
+        record.beginNamesIfDue(today, firstDay);
+        record.walk(RowKey.before(RowKey.Stage.OPEN, 0), true, stored -> {
+            if (stored.key().day() >= firstDay) return false;
+            if (mayStillEnd(stored.row())) writeInTurn(new Draft(stored.row(), stored.key()));
+            return true;
+        });
         seal();
         index.forgetBefore(firstDay, changes);
         flush();
-        record.beginNamesIfDue(today, firstDay);
         record.dropBefore(firstDay);
     }
 
@@ -235,7 +245,23 @@ final class RowWriter {
         draft.sinceMs = nowMs;
     }
 
+    /// Whether it is open, and its deadline is not older than the rows that are kept.
+    private boolean mayStillEnd(RecordRow row) {
+        return row.isOpen() && record.textsOf(row, false).stream().anyMatch(text -> text.deadlineMs() >= firstMs());
+    }
+
+    /// For a walk through many rows.
+    private void writeInTurn(Draft draft) {
+        write(draft);
+        if (index.isFull()) seal();
+        if (changes.rows().size() >= ROWS_AT_ONCE) flush();
+    }
+
     private void write(Draft draft) {
+        RowKey first = draft.row.key();
+        // An old text alone does not show that its row is open, since its end may be just as old.
+        if (first != null && first.day() < firstDay && draft.stored != null && mayStillEnd(draft.row))
+            draft.row = draft.row.datedAt(Math.max(today, firstDay) * RowKey.DAY_MS);
         RecordRow row = draft.row;
         RowSubject.Name name = row.subject().name();
         RowKey key = row.key();
@@ -261,9 +287,7 @@ final class RowWriter {
             RecordRow left = stored.row().rewound(fromHeight, rewinds);
             if (left.equals(stored.row())) return true;
             if (left.key() == null) record.delete(stored.key(), changes);
-            else write(new Draft(left, stored.key()));
-            if (index.isFull()) seal();
-            if (changes.rows().size() >= ROWS_AT_ONCE) flush();
+            else writeInTurn(new Draft(left, stored.key()));
             return true;
         };
         record.walk(

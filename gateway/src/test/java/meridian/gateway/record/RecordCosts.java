@@ -156,7 +156,10 @@ final class RecordCosts {
             var query = new PaymentQuery(50, true);
             filter.accept(query, SampleOffer.numbered(dice.nextInt(payments)));
             long startNanos = System.nanoTime();
-            rows += new RecordSearch(writer.snapshot(), query).run().payments().size();
+            rows += new RecordSearch(writer.snapshot(), query)
+                    .run(new SearchStart(0, 0, 0))
+                    .payments()
+                    .size();
             millis[run] = (System.nanoTime() - startNanos) / 1e6;
         }
         double first = millis[0];

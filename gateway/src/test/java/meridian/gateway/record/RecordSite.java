@@ -114,7 +114,8 @@ final class RecordSite implements FactShelf, AutoCloseable {
     }
 
     RecordSearch.Found search(PaymentQuery query) {
-        return new RecordSearch(writer.snapshot(), query).run();
+        return new RecordSearch(writer.snapshot(), query)
+                .run(new SearchStart(writer.nextHeight() - 1, world.nowMs, world.nowMs));
     }
 
     OutcomePage outcomes(@Nullable String cursor, int limit) {
@@ -140,9 +141,9 @@ final class RecordSite implements FactShelf, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<?> putTwice(long keepUntilMs, List<byte[]> facts) {
+    public CompletableFuture<Boolean> putTwice(long keepUntilMs, List<byte[]> facts) {
         facts.forEach(fact -> put(keepUntilMs, fact));
-        return flush();
+        return flush().thenApply(_ -> true);
     }
 
     @Override

@@ -50,6 +50,11 @@ record SampleOffer(int number, Ticket ticket, long amount, TextFields fields) {
                         ""));
     }
 
+    SampleOffer until(long deadlineMs) {
+        var later = new Ticket(ticket.payer(), ticket.id(), ticket.ref(), deadlineMs, ticket.seal(), ticket.voucher());
+        return new SampleOffer(number, later, amount, fields);
+    }
+
     static String iban(int customer) {
         return "DE02120300" + (100_000_000_000L + customer);
     }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class CountedNotes implements FactShelf {
     private int unsaved;
     private int saved;
+    private boolean hasSecondDisk = true;
 
     public PaymentLog log() {
         return new PaymentLog(this, 1, 14, () -> 1);
@@ -16,6 +17,10 @@ public final class CountedNotes implements FactShelf {
 
     public int saved() {
         return saved;
+    }
+
+    public void reachASecondDisk(boolean does) {
+        hasSecondDisk = does;
     }
 
     public void loseAll() {
@@ -29,9 +34,9 @@ public final class CountedNotes implements FactShelf {
     }
 
     @Override
-    public CompletableFuture<?> putTwice(long keepUntilMs, List<byte[]> facts) {
+    public CompletableFuture<Boolean> putTwice(long keepUntilMs, List<byte[]> facts) {
         facts.forEach(fact -> put(keepUntilMs, fact));
-        return flush();
+        return flush().thenApply(_ -> hasSecondDisk);
     }
 
     @Override

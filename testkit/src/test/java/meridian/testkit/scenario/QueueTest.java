@@ -240,6 +240,19 @@ class QueueTest {
     }
 
     @Test
+    void queuedIsSaidOnlyOnceItsTextInTheRecordIsOnTwoDisksToo() {
+        var notes = new CountedNotes();
+        scene.systems.recordIn(notes.log());
+        scene.banks.restart(scene.first);
+        String xml = scene.dueIn(10, ofMinutes(5));
+
+        notes.reachASecondDisk(false);
+        assertEquals(Verdict.pending("queued_on_one_disk"), scene.send(scene.first, 10, xml));
+        notes.reachASecondDisk(true);
+        assertEquals(QUEUED, scene.send(scene.first, 10, xml));
+    }
+
+    @Test
     void queuedIsSaidOnlyOnceTheRecordHasItAlsoToAResend() {
         var notes = new CountedNotes();
         scene.systems.recordIn(notes.log());
