@@ -1,7 +1,7 @@
 package meridian.protocol.genesis;
 
-/// The gate. Until the ledger has switched to [#VERSION], a process sends, stores and executes only what release 5.0.0
-/// can follow, so the two run side by side and any process can go back.
+/// The gate. Until the ledger has switched to [#VERSION], a process sends, stores and executes only what the previous
+/// release can follow, so the two run side by side and any process can go back.
 ///
 /// A node asks `MembershipState.hasFifthRules()`, and a gateway `AgentView.fifth()`. Every tag is always read.
 public final class FifthRules {
