@@ -28,8 +28,7 @@ final class Askers {
         Roster roster = now.roster();
         for (Attestation.Signed signed : received) {
             Attestation asked = signed.statement();
-            if (isOnlyForSlowness(asked, now)
-                    && now.state().lostSeats(now.next()).isOnProbation(self)) continue;
+            if (wouldBePassedOver(self, asked, now)) continue;
             byMember.put(asked.node(), new Asked(!asked.complaints().isEmpty(), nowNanos));
             unanswered.add(asked.node());
         }
@@ -42,15 +41,30 @@ final class Askers {
         return askers;
     }
 
-    /// No honest member gives a slow member's seat to a standby on probation. But a complaint names no standby, so with
-    /// its answer a liar could, and could pass the seat between two nodes that limp for ever.
-    private static boolean isOnlyForSlowness(Attestation asked, Membership.Current now) {
+    /// No honest member gives a slow member's seat to a standby on probation, or lets the swap of a member that votes
+    /// expose a site. But a complaint names no standby, so with its answer a liar could do that, and could pass the
+    /// seat between two nodes that limp for ever.
+    private static boolean wouldBePassedOver(String self, Attestation asked, Membership.Current now) {
         Roster roster = now.roster();
         return !asked.complaints().isEmpty()
-                && asked.complaints().stream().allMatch(complaint -> complaint.reason() == Complaint.Reason.SLOW)
+                && asked.complaints().stream().allMatch(complaint -> isNoCure(self, complaint, now))
                 && !now.awaitsResize()
                 && roster.committee().members().stream()
                         .allMatch(member -> roster.mayHoldSeat(roster.requireNode(member.name())));
+    }
+
+    private static boolean isNoCure(String self, Complaint complaint, Membership.Current now) {
+        return switch (complaint.reason()) {
+            case SILENT, ABSENT, CONTRADICTING -> false;
+            case CROWDED -> wouldExposeASite(self, complaint.member(), now.roster());
+            case SLOW ->
+                wouldExposeASite(self, complaint.member(), now.roster())
+                        || now.state().lostSeats(now.next()).isOnProbation(self);
+        };
+    }
+
+    private static boolean wouldExposeASite(String self, String member, Roster roster) {
+        return roster.isSeated(member) && new Seating(roster).isExposedBy(new Move(member, self));
     }
 
     /// If nobody complains, the one that is to leave may be among them.

@@ -38,12 +38,14 @@ record Comparison(
 
     /// Whether it would do clearly better than a member that limps. A standby has less to do, and may seem sound only
     /// for that reason. So one that has lately lost a seat is not tried again, and seats cannot go round and round.
+    /// The member still votes, so however late it is, it is not worth a site whose loss would stop the ledger.
     boolean beats(String standby, String member) {
         OptionalLong nanos = standbyNanos.apply(standby);
         boolean isSound = nanos.isPresent() && !limps(standby);
         return (isSound || isFarTooLate(member))
                 && Gait.limps(latenessOf(member), nanos.orElse(0))
-                && !isOnProbation.test(standby);
+                && !isOnProbation.test(standby)
+                && !new Seating(roster).isExposedBy(new Move(member, standby));
     }
 
     private boolean isFarTooLate(String member) {

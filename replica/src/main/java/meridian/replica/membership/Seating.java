@@ -32,6 +32,12 @@ final class Seating {
             if (from.equals(to)) return 0;
             return (seats.getOrDefault(to, 0L) >= allowed ? 1 : 0) - (seats.getOrDefault(from, 0L) > allowed ? 1 : 0);
         }
+
+        boolean oneMoreIsCrowdedBy(String from, String to) {
+            return !from.equals(to)
+                    && seats.getOrDefault(to, 0L) == allowed
+                    && seats.getOrDefault(from, 0L) != allowed + 1;
+        }
     }
 
     private final Roster roster;
@@ -68,6 +74,13 @@ final class Seating {
                 crowding.onMachines() + machines.changeInExcess(from.name(), to.name()));
     }
 
+    /// Whether there would be one more site whose loss stops the ledger. Only honest members go by this, so it is no
+    /// rule of the ledger.
+    boolean isExposedBy(Move move) {
+        return sites.oneMoreIsCrowdedBy(
+                locationOf(move.leaving()).site(), locationOf(move.joining()).site());
+    }
+
     /// Puts first the nodes whose site has the fewest seats, and among those the ones whose machine has.
     Comparator<String> roomiestFirst() {
         return Comparator.comparingLong((String node) ->
@@ -97,7 +110,7 @@ final class Seating {
     private Optional<Move> bestReliefBy(Node standby) {
         return members.reversed().stream()
                 .map(member -> new Move(member.name(), standby.name()))
-                .filter(this::isEasedBy)
+                .filter(move -> isEasedBy(move) && !isExposedBy(move))
                 .min(Comparator.comparing(this::after));
     }
 

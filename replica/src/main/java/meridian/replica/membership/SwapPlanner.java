@@ -173,7 +173,16 @@ final class SwapPlanner {
                     .filter(standby -> !isSlow || comparison.beats(standby, member))
                     .filter(standby -> !votes || keepsAQuorum(moves, new Move(member, standby), state.roster()))
                     .toList();
-            Optional<Move> move = choice.replacement(member, useful, moves, comparison::limps);
+            var seating = new Seating(
+                    state.roster(),
+                    Move.together(moves),
+                    state.roster().committee().size());
+            List<String> safe = useful.stream()
+                    .filter(standby -> !votes || !seating.isExposedBy(new Move(member, standby)))
+                    .toList();
+            // One that may not stay goes to any standby rather than to none.
+            Optional<Move> move =
+                    choice.replacement(member, safe.isEmpty() && !isSlow ? useful : safe, moves, comparison::limps);
             if (move.isEmpty()) continue;
             moves.add(move.get());
             Optional<Act.OfSeats> act = actFor(Move.together(moves), state, now);
