@@ -24,8 +24,22 @@ final class Backlog<T> {
         if (entries.size() > capacity) entries.pollFirstEntry();
     }
 
-    void dropBefore(long nanos) {
-        while (!entries.isEmpty() && entries.firstEntry().getValue().addedNanos() - nanos < 0) entries.pollFirstEntry();
+    /// The number of the oldest item held.
+    long start() {
+        return end - entries.size();
+    }
+
+    /// The number that the next item gets.
+    long end() {
+        return end;
+    }
+
+    /// The lowest number, from `number` on, of an item that was added no earlier than this.
+    long firstSince(long nanos, long number) {
+        for (var entry : entries.tailMap(number).entrySet()) {
+            if (entry.getValue().addedNanos() - nanos >= 0) return entry.getKey();
+        }
+        return end;
     }
 
     void dropBelow(long number) {
@@ -35,7 +49,7 @@ final class Backlog<T> {
     /// Starts at the oldest item held if `from` has been dropped.
     Page<T> page(long from, int maxItems) {
         if (from >= end) return new Page<>(List.of(), end);
-        long start = Math.max(from, end - entries.size());
+        long start = Math.max(from, start());
         List<T> items = entries.subMap(start, start + maxItems).values().stream()
                 .map(Entry::item)
                 .toList();

@@ -24,19 +24,22 @@ final class Gossip {
 
     private static final long RETRY_NANOS = 1_000_000_000L;
     private static final int RETRY_PAGE = 4;
-    private static final int MAX_STRAYS = 8192;
     private static final int MAX_RESULTS = 8192;
 
     private final class Listener {
-        Marks acknowledged = new Marks(session, 0, 0, 0);
+        Marks acknowledged;
 
         @Nullable
         Marks inFlight;
 
         long sentNanos;
+
+        Listener(long firstStray) {
+            acknowledged = new Marks(session, firstStray, 0, 0);
+        }
     }
 
-    final Backlog<Signed<?>> strays = new Backlog<>(MAX_STRAYS);
+    final Strays strays = new Strays();
     final Backlog<Misbehaviour> proofs = new Backlog<>(Integer.MAX_VALUE);
     final Backlog<ResultDigest> results;
 
@@ -59,12 +62,27 @@ final class Gossip {
     void address(List<Peer.Node> nodes) {
         listeners.keySet().removeIf(peer -> peer instanceof Peer.Node && !nodes.contains(peer));
         dropComparedResults();
-        nodes.forEach(node -> listeners.computeIfAbsent(node, _ -> new Listener()));
+        nodes.forEach(node -> listeners.computeIfAbsent(node, _ -> new Listener(strays.firstCurrent())));
     }
 
     /// The peer may have restarted and lost all that it acknowledged.
     void connected(Peer peer) {
-        if (peer instanceof Peer.Gateway || listeners.containsKey(peer)) listeners.put(peer, new Listener());
+        Listener before = listeners.get(peer);
+        if (before == null && !(peer instanceof Peer.Gateway)) return;
+        long missed = before == null ? Long.MAX_VALUE : before.acknowledged.strays();
+        listeners.put(peer, new Listener(Math.min(missed, strays.firstCurrent())));
+    }
+
+    /// Lets the strays from before this time go, once f+1 members have them. A member that is away may hold the only
+    /// counterpart among its [LastVotes], so it gets those too when it is back, as far as there has been room.
+    void expire(long nanos, Predicate<Peer> isMember, int faults) {
+        long[] marks = listeners.entrySet().stream()
+                .filter(entry -> isMember.test(entry.getKey()))
+                .mapToLong(entry -> entry.getValue().acknowledged.strays())
+                .sorted()
+                .toArray();
+        if (marks.length > faults) strays.delivered(marks[marks.length - 1 - faults]);
+        strays.expire(nanos, marks.length == 0 ? Long.MAX_VALUE : marks[0]);
     }
 
     void disconnected(Peer peer) {

@@ -70,6 +70,8 @@ final class Minutes {
     private final List<Settled> results = new ArrayList<>();
     private @Nullable Long notedNanos;
     private final List<Signed<?>> agreeing = new ArrayList<>();
+    private volatile boolean isInTouch;
+    private boolean hasAsked;
     private long reviews;
 
     Minutes(Loop loop, Host host, Senders senders, Intake intake, Inbox inbox) {
@@ -94,8 +96,16 @@ final class Minutes {
         notedNanos = nowNanos;
     }
 
+    /// Writes these again, since the host keeps only the last seconds. Call it every second.
+    synchronized void renew(List<Signed<?>> owed) {
+        if (owed.isEmpty() || !host.keepsMinutes()) return;
+        statements.addAll(owed);
+        hand();
+    }
+
     /// A result is of use only beside statements.
     synchronized void settled(Commit result, long view) {
+        isInTouch = true;
         if (notedNanos != null && loop.nanoTime() - notedNanos < REVIEW_PERIOD.toNanos())
             results.add(new Settled(result, view));
     }
@@ -109,9 +119,12 @@ final class Minutes {
     }
 
     /// Peers show a new life their strays again. What had agreed is only compared with those, and never passed on.
+    /// A review counts only if the host has had a new result since the last, and so was not cut off.
     void review() {
-        if (reviews++ == 0) host.withEarlierMinutes(this::takeUp);
-        if (reviews > REVIEWS) agreeing.clear();
+        if (!hasAsked) host.withEarlierMinutes(this::takeUp);
+        hasAsked = true;
+        if (isInTouch && ++reviews > REVIEWS) agreeing.clear();
+        isInTouch = false;
         agreeing.forEach(intake::compareWithStrays);
     }
 

@@ -352,7 +352,8 @@ public final class Witness implements Receiver {
         dossiers.expire();
         long retainedNanos = nowNanos - settings.retention().toNanos();
         parents.dropBefore(retainedNanos);
-        gossip.strays.dropBefore(retainedNanos);
+        gossip.expire(
+                retainedNanos, senders::isMember, charges.epochs().current().faults());
         gossip.flush(nowNanos);
     }
 
@@ -360,6 +361,8 @@ public final class Witness implements Receiver {
         lastVotes.check();
         voteTracer.traceDue();
         counterparts.takeNewDenials().forEach(denial -> gossip.strays.add(denial, loop.nanoTime()));
+        gossip.strays.forgive(charges::covers);
+        minutes.renew(gossip.strays.overdue(loop.nanoTime()));
     }
 
     private void reportResults() {
