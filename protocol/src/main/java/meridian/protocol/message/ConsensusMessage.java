@@ -240,7 +240,7 @@ public sealed interface ConsensusMessage extends Message {
     ///
     /// @param doubt why the sender wants `view` ended
     /// @param skips a bit for each seat that the sender would give no turn, its own included
-    /// @param unheard a bit for each seat that the sender does not hear
+    /// @param unheard a bit for each seat that the sender does not hear, and [#FETCHES]
     /// @param windowBytes how much the sender keeps in flight when it leads, or zero if it cannot lead in this view
     /// @param sentNanos the sender's clock
     /// @param echoNanos the receiver's last `sentNanos` plus the time that the sender has held it, or zero
@@ -260,6 +260,10 @@ public sealed interface ConsensusMessage extends Message {
             long syncNanos,
             @Nullable ClockReading reading)
             implements ConsensusMessage {
+        /// The sender has lately had to fetch batches that their banks had not sent it. No seat has this bit, so a
+        /// release that does not know it passes it over.
+        public static final long FETCHES = 1L << 62;
+
         /// From a node that says nothing of turns.
         public Heartbeat(
                 long epoch,
@@ -292,6 +296,10 @@ public sealed interface ConsensusMessage extends Message {
 
         public boolean suspects() {
             return doubt != Doubt.NONE;
+        }
+
+        public boolean fetches() {
+            return (unheard & FETCHES) != 0;
         }
 
         static Heartbeat read(Reader in) {

@@ -116,6 +116,11 @@ public final class Load {
         return lagNanos(nowNanos) - coldNanos(nowNanos) > timing.nanos(Span.SILENCE);
     }
 
+    /// Whether results follow soon after their blocks are final here.
+    public boolean executesPromptly() {
+        return executionNanos < timing.nanos(Span.BASE_TIMEOUT);
+    }
+
     /// The part of the lag that is owed to this node's recent start.
     public long coldNanos(long nowNanos) {
         double warmth =

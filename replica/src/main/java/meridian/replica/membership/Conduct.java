@@ -18,9 +18,13 @@ final class Conduct {
     /// Time spent keeping up pays off this many times as much absence, so restarts that are far apart never add up.
     private static final int RECOVERY_RATE = 4;
 
-    /// A lying leader can make any member lag by keeping blocks from it, so lag is excused for this long after the
-    /// member has blamed the leader. A liar that always does so keeps a seat in which it delays nobody.
+    /// A lying leader can make any member lag by keeping blocks from it, and any bank by keeping batches. So lag is
+    /// excused for this long after the member has blamed either. A liar that always does so keeps a seat in which
+    /// it delays nobody.
     private static final long EXCUSE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /// A member that has said nothing for this long is not just fetching.
+    private static final long SILENT_FETCHER_NANOS = Duration.ofSeconds(1).toNanos();
 
     /// For this long after a pause or a restart a member may be catching up, and its time counts at a slower pace.
     /// So one outage costs no seat, and many in a row do.
@@ -51,6 +55,7 @@ final class Conduct {
     private long absentNanos;
     private long lateNanos;
     private long excusedNanos;
+    private long fetchingNanos;
     private long catchingUpNanos;
     private long unsignedNanos;
     private long syncNanos;
@@ -123,6 +128,12 @@ final class Conduct {
         if (echoNanos != 0)
             gait.roundTrip(Math.min(beat.arrivedNanos() - echoNanos, ABSURD_TRIP_NANOS), beat.arrivedNanos());
         if (beat.heartbeat().suspects()) excusedNanos = EXCUSE_NANOS;
+        if (beat.heartbeat().fetches()) excusedNanos = fetchingNanos = EXCUSE_NANOS;
+    }
+
+    /// Whether it says that it trails for batches which their banks have kept from it.
+    boolean isFetching() {
+        return fetchingNanos > 0 && silentNanos < SILENT_FETCHER_NANOS;
     }
 
     private void allowForARestart(Parameters parameters) {
@@ -172,6 +183,7 @@ final class Conduct {
         boolean counts = excusedNanos == 0 && (unsignedNanos < patienceNanos / 4 * 3 || catchingUpNanos > 0);
         gait.lag(counts ? lagNanos - 2 * syncNanos : 0, nowNanos);
         excusedNanos = Math.max(0, excusedNanos - elapsedNanos);
+        fetchingNanos = Math.max(0, fetchingNanos - elapsedNanos);
     }
 
     /// Counts a stretch of time in which the ledger ran, and the member limped or did not.

@@ -130,7 +130,7 @@ final class MemberWatch {
                 long lagNanos = conduct.lagNanos(own, nowNanos);
                 conduct.chargeStart(elapsedNanos, lagNanos < RUNNING_NANOS);
                 boolean isAbsent = isBurst ? lagNanos >= BURST_LAG_NANOS : lagNanos - usualLagNanos >= ABSENT_LAG_NANOS;
-                conduct.chargeAbsence(elapsedNanos, isAbsent, parameters);
+                conduct.chargeAbsence(elapsedNanos, isAbsent && !conduct.isFetching(), parameters);
                 conduct.chargeLag(elapsedNanos, lagNanos, patienceNanos, nowNanos);
                 boolean limps = !isBurst && Gait.limps(conduct.gait().latenessNanos(), usualLatenessNanos);
                 conduct.chargeLimp(elapsedNanos, limps, patienceNanos);
@@ -193,7 +193,7 @@ final class MemberWatch {
     private void compareGaits(Roster roster, long ownSyncNanos, long nowNanos) {
         List<Gait> gaits = others.values().stream().map(Conduct::gait).toList();
         long longestTripNanos = Conduct.nanos(roster.parameters(), Parameter.LATENESS_MILLIS);
-        long explainedNanos = Math.min(2 * farthestNanos() + timing.nanos(Span.BASE_TIMEOUT), longestTripNanos);
+        long explainedNanos = 2 * Math.min(farthestNanos(), longestTripNanos) + timing.nanos(Span.BASE_TIMEOUT);
         gaits.forEach(gait -> gait.look(longestTripNanos, explainedNanos, nowNanos));
         ownGait.beat(nowNanos, 0);
         ownGait.look(0, 0, nowNanos);
@@ -246,7 +246,8 @@ final class MemberWatch {
     private boolean isUrgent(Roster roster, long nowNanos) {
         long out = others.values().stream()
                 .filter(conduct -> conduct.hasStopped(roster.parameters())
-                        || conduct.lagNanos(own, nowNanos) >= RUNNING_NANOS + 2 * conduct.syncNanos()
+                        || (!conduct.isFetching()
+                                && conduct.lagNanos(own, nowNanos) >= RUNNING_NANOS + 2 * conduct.syncNanos())
                         || limpingNanos(conduct, roster) > 0)
                 .count();
         return out >= Math.max(2, roster.committee().faults());

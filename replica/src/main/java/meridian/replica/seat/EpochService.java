@@ -123,7 +123,7 @@ final class EpochService {
                 seat, node, consensus, tree, heartbeats, standing.membership().hasNewForms());
         proposer = new Proposer(seat, node, consensus, tree, pace, watch);
         var news = new HoldingNews(node.timing(), standing.membership().hasNewForms());
-        fetcher = new Fetcher(seat, node, consensus, tree, heartbeats::isGone, news);
+        fetcher = new Fetcher(seat, node, consensus, tree, heartbeats, news);
         certifier = new Certifier(
                 seat, guard, standing.height(), node.timing().nanos(Span.RESEND_INTERVAL), this::gathered);
         advancing = new Coalesced(seat, this::advanceNow);

@@ -3,7 +3,6 @@ package meridian.replica.seat;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.BlockHeader;
@@ -31,17 +30,19 @@ final class Fetcher {
     private final NodeState node;
     private final Consensus consensus;
     private final BlockTree tree;
+    private final Heartbeats heartbeats;
     private final Wants wants;
     private final List<TokenBucket> allowances;
     private final HoldingNews news;
 
-    Fetcher(Seat seat, NodeState node, Consensus consensus, BlockTree tree, IntPredicate isGone, HoldingNews news) {
+    Fetcher(Seat seat, NodeState node, Consensus consensus, BlockTree tree, Heartbeats heartbeats, HoldingNews news) {
+        this.heartbeats = heartbeats;
         this.news = news;
         this.seat = seat;
         this.node = node;
         this.consensus = consensus;
         this.tree = tree;
-        wants = new Wants(node.timing(), seat.committee().size(), seat.index(), isGone);
+        wants = new Wants(node.timing(), seat.committee().size(), seat.index(), heartbeats::isGone);
         var burst = Duration.ofNanos(node.timing().nanos(Span.IDLE_INTERVAL));
         allowances = Stream.generate(() -> new TokenBucket(LENT_BYTES_PER_SECOND, burst, seat.now()))
                 .limit(seat.committee().size())
@@ -84,6 +85,7 @@ final class Fetcher {
         for (var request : wants.takeDue(
                 this::missing, leader, roundTripNanos, node.arrivals().lagNanos(nowNanos), nowNanos)) {
             Hash block = request.lack().block();
+            if (!request.lack().isHeader()) heartbeats.fetches();
             seat.send(
                     request.seat(),
                     request.lack().isHeader() ? new WantBlock(block) : new WantBatches(block, request.hashes()));

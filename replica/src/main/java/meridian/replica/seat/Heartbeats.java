@@ -31,10 +31,12 @@ final class Heartbeats {
     private final Rejoining rejoining;
     private final Turns turns;
     private final Steadiness steadiness;
+    private final long seatedNanos;
     private Doubt doubt = Doubt.NONE;
     private long doubtView;
     private @Nullable Long trailedNanos;
     private @Nullable Long asideNanos;
+    private @Nullable Long fetchedNanos;
 
     Heartbeats(
             Seat seat, NodeState node, Consensus consensus, BlockTree tree, SigningGuard guard, Rejoining rejoining) {
@@ -44,6 +46,7 @@ final class Heartbeats {
         this.tree = tree;
         this.guard = guard;
         this.rejoining = rejoining;
+        seatedNanos = seat.now();
         turns = new Turns(node.timing(), seat.committee());
         steadiness = new Steadiness(
                 node.timing(), seat.committee().size(), seat.committee().quorum());
@@ -73,7 +76,7 @@ final class Heartbeats {
         steadiness.beat(seat.index(), nowNanos);
         long skips =
                 Understudies.of(seat.committee(), tree.root().roster(), consensus.view(), seat.index(), this::isGone);
-        long unheard = 0;
+        long unheard = isHeldUpByFetching(nowNanos) ? Heartbeat.FETCHES : 0;
         for (int member = 0; member < seat.committee().size(); member++) {
             if (shouldBeSkipped(member, nowNanos)) skips |= 1L << member;
             if (member != seat.index() && isGone(member)) unheard |= 1L << member;
@@ -144,6 +147,22 @@ final class Heartbeats {
     /// A block became final before it was whole here, so a turn of this node's would begin with a wait.
     void trails() {
         trailedNanos = seat.now();
+    }
+
+    /// This node has had to ask for a block's batches. That is its own doing if it has only just taken its seat, or if
+    /// it is strained, and they may be waiting in its queues.
+    void fetches() {
+        long nowNanos = seat.now();
+        if (nowNanos - seatedNanos >= node.timing().nanos(Span.MAX_TIMEOUT)
+                && !node.load().isStrained(nowNanos)) fetchedNanos = nowNanos;
+    }
+
+    /// Any bank can bring that about, so the others are not to count the lag. One that has fallen far behind fetches no
+    /// batches until it has caught up. One that executes late would lag in any case.
+    private boolean isHeldUpByFetching(long nowNanos) {
+        if (!node.load().executesPromptly()) fetchedNanos = null;
+        return fetchedNanos != null
+                && nowNanos - fetchedNanos < node.timing().nanos(tree.isFarBehind() ? Span.MEMORY : Span.DOUBT);
     }
 
     void heard(int member, Heartbeat heartbeat, long arrivedNanos) {

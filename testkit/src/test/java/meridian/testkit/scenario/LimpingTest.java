@@ -263,7 +263,7 @@ class LimpingTest {
         });
     }
 
-    private static void keepHoldingUp(Consortium consortium, SimNode node, String loop, Duration span) {
+    static void keepHoldingUp(Consortium consortium, SimNode node, String loop, Duration span) {
         node.holdUp(loop, span);
         consortium.after(span.plusMillis(5), () -> keepHoldingUp(consortium, node, loop, span));
     }
