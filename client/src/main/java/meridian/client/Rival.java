@@ -12,6 +12,9 @@ public record Rival(int position, UUID id) implements Writable {
     /// Of a conflict that is not final, since the rival may still be open.
     public static final String REASON = "rival_id_used";
 
+    /// Pending: a spare's cancel was not signed, since the writer has a payment with that name on offer.
+    public static final String ON_OFFER = "rival_on_offer";
+
     public static Rival read(Reader in) {
         return new Rival(in.u32(), new UUID(in.i64(), in.i64()));
     }

@@ -148,7 +148,7 @@ final class TransferXml implements PaymentFile {
         return switch (rehearsed(row)) {
             case Decision.Rejection rejection -> rejection.reason();
             case Decision.Wait waiting -> waiting.why().label();
-            case Decision.Pay _, Decision.Accepted _, Decision.Repeat _ -> null;
+            case Decision.Pay _, Decision.Accepted _, Decision.Repeat _, Decision.Close _ -> null;
         };
     }
 

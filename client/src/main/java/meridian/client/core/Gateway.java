@@ -35,6 +35,7 @@ import meridian.client.core.read.FeedPosition;
 import meridian.client.core.read.Read;
 import meridian.client.core.trust.Floor;
 import meridian.client.core.write.Inbox;
+import meridian.client.core.write.OfferedNames;
 import meridian.client.core.write.Submission;
 import meridian.client.core.write.Write;
 import meridian.protocol.agent.AgentView;
@@ -392,6 +393,11 @@ public final class Gateway implements Receiver {
     /// The proven version of a certified block's header. Release 1.0.0 made its blocks in version 1.
     public CompletableFuture<Integer> blockVersion(long height, Duration timeout) {
         return call(timeout, deadline -> engine.reads.whileLive(() -> engine.reads.blockVersion(height, deadline)));
+    }
+
+    /// The payments that are on offer at this gateway.
+    public OfferedNames offered() {
+        return engine.tenure.offered();
     }
 
     /// What it shares with the other gateways of its process.

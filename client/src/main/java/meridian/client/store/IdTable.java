@@ -238,9 +238,10 @@ final class IdTable implements AutoCloseable {
                     outcomeAndIndex,
                     addition.marker().height());
             if (!addition.allNew()) run.publish();
-            if (SealNames.countIn(operation) > 0 && addition.outcomes()[i] == Outcome.APPLIED.code())
+            if (SealNames.countIn(operation) > 0)
                 addNames(
                         operation,
+                        addition.outcomes()[i] == Outcome.APPLIED.code(),
                         run,
                         fingerprint,
                         outcomeAndIndex,
@@ -252,11 +253,12 @@ final class IdTable implements AutoCloseable {
         summary = summary.with(run.idsBefore() + run.count(), addition.marker());
     }
 
-    /// The first transfer that applies with a name keeps it.
-    private void addNames(OperationCursor transfer, RecentIds run, long fingerprint, int outcomeAndIndex, long height)
+    /// The first transfer that applies with a name keeps it, and so does the first payment that ends unpaid with it.
+    private void addNames(
+            OperationCursor named, boolean isPaid, RecentIds run, long fingerprint, int outcomeAndIndex, long height)
             throws RocksDBException {
-        for (int name = SealNames.countIn(transfer); name-- > 0; ) {
-            long low = SealNames.idLow(transfer, name);
+        for (int name = SealNames.countIn(named); name-- > 0; ) {
+            long low = SealNames.idLow(named, name, isPaid);
             long hash = IdHash.of(salt, SealNames.ID_HIGH, low);
             run.publish();
             if (!isKnown(run, hash, SealNames.ID_HIGH, low))

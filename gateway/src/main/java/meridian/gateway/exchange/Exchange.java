@@ -38,6 +38,7 @@ import meridian.gateway.mirror.TwinPost;
 import meridian.gateway.payee.Receiving;
 import meridian.gateway.payer.Allowance;
 import meridian.gateway.payer.BankPayer;
+import meridian.gateway.payer.LostPayments;
 import meridian.gateway.payer.OfferParts;
 import meridian.gateway.payer.Offers;
 import meridian.gateway.payer.Vouchers;
@@ -52,6 +53,7 @@ import meridian.gateway.store.Spool;
 import meridian.gateway.tally.MessageTally;
 import meridian.protocol.flow.Budget;
 import meridian.protocol.port.Loop;
+import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 
 /// One gateway's part in the messages between banks, as payer and as payee. It reaches the world only through its loop,
@@ -72,6 +74,7 @@ public final class Exchange {
     private final Courier courier;
     private final Notices notices;
     private final BankPayer payer;
+    private final LostPayments lost;
     private final PaymentQueue queue;
     private final Followups followups;
     private final Allowance allowance;
@@ -114,9 +117,10 @@ public final class Exchange {
         notices = new Notices(gateway, loop, post, index, tray, spool, unreadable, letters, tally, log);
         var safekeeping = new CourierAsSafe(courier);
         offers = new Offers(gateway, loop, post, safekeeping);
-        vouchers = new Vouchers(gateway, loop, post, keys, offers);
+        vouchers = new Vouchers(gateway, loop, post, keys, offers, this::endOffer);
         var offerParts = new OfferParts(offers, vouchers, safekeeping, allowance);
         payer = new BankPayer(gateway, shards, means, this::earlierPayments);
+        lost = new LostPayments(payer, offerParts, translator, loop::post);
         queue = new PaymentQueue(gateway, loop, queued, payer, offerParts, means, translator);
         followups = new Followups(
                 gateway, loop, means, index, new OffersOfBothSides(offers, receiving, queue), payer, courier);
@@ -160,6 +164,17 @@ public final class Exchange {
                 calls.of(paying.settled()
                         .thenCompose(all -> log.onceSaved(all, PaymentLog.hasRejection(all.settlements())))),
                 paying.taken());
+    }
+
+    /// See [LostPayments#end].
+    public CompletableFuture<Settlement> endLost(Bytes xml) {
+        return calls.of(lost.end(xml));
+    }
+
+    private CompletableFuture<Optional<Settlement>> endOffer(Ticket.Ref ref) {
+        return log.textOfOwn(ref)
+                .thenCompose(text -> text.map(xml -> endLost(xml).thenApply(Optional::of))
+                        .orElse(CompletableFuture.completedFuture(Optional.empty())));
     }
 
     public CompletableFuture<QueuePage> listQueue(PaymentQueue.Query query) {

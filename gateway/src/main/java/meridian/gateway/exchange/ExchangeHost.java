@@ -107,7 +107,8 @@ public final class ExchangeHost implements AutoCloseable {
                 PaymentRecord.placeOf(hosted.dataFolder()),
                 settings.recordDays(),
                 keys,
-                ticket -> exchange().outcomeOf(ticket).thenApply(found -> found.map(Delivery.Ended::fate))));
+                ticket -> exchange().outcomeOf(ticket).thenApply(found -> found.map(Delivery.Ended::fate)),
+                xml -> exchange().endLost(xml)));
         means = new BankPayer.Means(keys, FINAL_ANSWERS, settings.stampZone(), tally, record.log());
         queued = new QueueStore(queueLoop, hosted.bankStore().tables(), mirror, spenders, QueueStore.CAPACITY);
         hosted.alsoBacksUp(keeper::backupStatus);

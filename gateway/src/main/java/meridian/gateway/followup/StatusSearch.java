@@ -8,6 +8,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import meridian.client.Reasons;
+import meridian.gateway.iso.BookkeepingIds;
 import meridian.gateway.iso.IdentifierCheck;
 import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.LedgerCalls;
@@ -102,7 +103,11 @@ final class StatusSearch {
                 && IdentifierCheck.announcesMessage(paid.reference());
         return hasMessage && !sheet.get(new Wanted.IsKept(own.id()))
                 ? Verdict.pending(Settlement.NOT_SAVED)
-                : StatusRequest.verdictOf(own, question.keys());
+                : StatusRequest.verdictOf(
+                        own,
+                        question.keys(),
+                        () -> sheet.get(new Wanted.UnderOwnId(BookkeepingIds.ofClosing(own.id()), LedgerCalls.NEWEST))
+                                .isPresent());
     }
 
     /// The feed does not show whether a message is safe. Each is read at its own height, since the sheet may have
@@ -232,6 +237,9 @@ final class StatusSearch {
         Obstacle doubt = leg.doubt();
         if (doubt != null) return doubt.label();
         if (from != null && request.namesAnotherThan(from, translator)) return Obstacle.CONFLICTING_IDENTIFIERS.label();
+        boolean mayPassOn = sides.other() != Sides.ANY;
+        if (leg.payee() >= 0 && request.namesAnotherCreditor(leg.payee(), leg.to(), mayPassOn, translator))
+            return Obstacle.CONFLICTING_IDENTIFIERS.label();
         // The bank's own rejection holds for any amount, since the id is used up.
         boolean isOwnRejection = leg.payer() == bank && leg.verdict().isRejection() && !sides.mayBeOthers();
         if (leg.amount() > 0

@@ -19,6 +19,17 @@ public final class BookkeepingIds {
         return Ids.derived(Sha256.of("released-offer/1", out -> out.u16(payer).text(offered.toString())));
     }
 
+    /// Is used once the names are taken of a payment whose id was cancelled without them.
+    public static UUID ofClosing(UUID payment) {
+        return Ids.derived(Sha256.of("closing/1", out -> out.text(payment.toString())));
+    }
+
+    /// The same for a further text under that id.
+    static UUID ofClosing(UUID payment, Hash content) {
+        return Ids.derived(Sha256.of(
+                "further-closing/1", out -> out.text(payment.toString()).put(content)));
+    }
+
     /// Is used once the bank's queue may go on after the restart ceremony with this order.
     public static UUID ofQueueRelease(Hash restart) {
         return Ids.derived(Sha256.of("queue-release/1", restart));

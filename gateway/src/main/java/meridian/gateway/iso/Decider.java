@@ -18,7 +18,7 @@ import meridian.protocol.operation.SealNames;
 import org.jspecify.annotations.Nullable;
 
 /// Decides whether a bank pays a transaction, rejects it, repeats an answer or waits. It asks nobody and changes
-/// nothing. `docs/resends.md` has the rules, and `model/identity.py` checks them.
+/// nothing. `docs/resends.md` has the rules, and `model/identity.py` and `model/fates.py` check them.
 public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierReleases earlier) {
     private static final int ANOTHERS = 3;
 
@@ -52,8 +52,16 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
         for (Stored each : underOwnIds) answers.add(answerFrom(each, sent, Likeness.judge(sent, each, keys, earlier)));
         var kinship = new Kinship(sent, payers);
         Stored similar = null;
+        Stored rejected = null;
         var weighed = new HashSet<>(underOwnIds.stream().map(Stored::id).toList());
-        for (Kin kin : Stream.of(kinship.inIndex(), earlier.kinInIndex(sent), earlier.kinInFeed(sent))
+        List<Kin> inIndex = kinship.inIndex();
+        for (Kin kin : inIndex) {
+            Stored ended = SealNames.isOfAName(kin.id()) ? stored.get(SealNames.ended(kin.id())) : null;
+            if (rejected == null && ended != null && !weighed.contains(ended.paymentId())) rejected = ended;
+        }
+        // A new try under another UETR may pay, and this may be its copy too. So it is not rejected itself.
+        if (rejected != null) answers.add(held(own, sent));
+        for (Kin kin : Stream.of(inIndex, earlier.kinInIndex(sent), earlier.kinInFeed(sent))
                 .flatMap(List::stream)
                 .sorted(Comparator.comparing(each -> !each.isSure()))
                 .toList()) {
@@ -72,11 +80,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
             if (kin.needsItsDebtor() && !hasItsDebtor(paid, sent)) continue;
             if (kin.needsAShortSeal() && hasALongSeal(paid)) continue;
             if (paid.timeMs() < kin.sinceMs() || !weighed.add(paid.id())) continue;
-            answers.add(besideKin(
-                    own,
-                    kin.isSure() && !earlier.isOld(paid) && hasItsDebtor(paid, sent),
-                    sent,
-                    Likeness.judge(sent, paid, keys, earlier)));
+            answers.add(besideKin(own, sent, Likeness.judge(sent, paid, keys, earlier)));
             if (similar == null) similar = paid;
         }
         if (answers.isEmpty()) return decide(sent, own);
@@ -86,11 +90,56 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
                 && rank(best, identity) == ANOTHERS
                 && !best.id().equals(announcementId(sent))) return decide(sent, own);
         if (best.answer().isApplied()) return new Decision.Repeat(best);
-        return new Decision.Repeat(underOwnIds.stream()
+        Stored applied = underOwnIds.stream()
                 .filter(each -> each.outcome().isApplied())
                 .findFirst()
-                .map(best::thoughApplied)
-                .orElse(similar == null ? best : best.thoughSimilar(similar)));
+                .orElse(null);
+        var others = new Others(applied, similar, rejected);
+        Stored holder = stored.get(best.id());
+        return holder == null || announcementId(sent) != null
+                ? new Decision.Repeat(others.notedIn(best))
+                : unpaid(sent, best, holder, others, keys);
+    }
+
+    /// What else bears on a transaction that is not shown to be paid.
+    ///
+    /// @param applied under one of its own ids
+    /// @param similar what has paid as much under another of its names
+    /// @param rejected what has ended unpaid under one
+    private record Others(
+            @Nullable Stored applied,
+            @Nullable Stored similar,
+            @Nullable Stored rejected) {
+        boolean mayHavePaid(Instruction sent) {
+            return similar != null || (applied != null && hasPaidAsMuch(applied, sent));
+        }
+
+        Settlement notedIn(Settlement answer) {
+            if (applied != null) return answer.thoughApplied(applied);
+            if (similar != null) return answer.thoughSimilar(similar);
+            return rejected == null || isRejection(answer) ? answer : answer.besideRejected(rejected);
+        }
+    }
+
+    /// What its id holds rejects it only if no name of it has paid, and none can.
+    private Decision unpaid(Instruction sent, Settlement ofItsId, Stored holder, Others others, SaltKeys keys) {
+        Finality own = Finality.of(holder, keys, false);
+        boolean isAnothers = ofItsId.answer().status() == Status.CONFLICT;
+        boolean lacksNames = isAnothers || own instanceof Finality.Unclosed;
+        boolean restsWithACopy = others.mayHavePaid(sent)
+                || own instanceof Finality.AsAnother
+                || (lacksNames && others.rejected != null);
+        if (restsWithACopy)
+            return new Decision.Repeat(others.notedIn(isRejection(ofItsId) ? held(ofItsId.id(), sent) : ofItsId));
+        Obstacle why = whyOnlyLooks(sent);
+        // A payment that its bank has cancelled before its date is over too.
+        boolean closes = lacksNames && (isRejection(ofItsId) ? why == null : why == Obstacle.NOT_YET_DUE);
+        Settlement answer = others.notedIn(ofItsId);
+        return closes ? new Decision.Close(answer, sent, isAnothers) : new Decision.Repeat(answer);
+    }
+
+    private static boolean isRejection(Settlement settlement) {
+        return Verdict.of(settlement.answer()).isRejection();
     }
 
     /// Its own first, and then every other under which this bank may have settled it.
@@ -153,7 +202,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
         why = sent.twins().byId() ? Obstacle.IDENTIFIERS_NOT_UNIQUE : sent.obstacle();
         if (why == null) return new Decision.Pay(id, content, sent);
         return rejecting.rejects(why)
-                ? new Decision.Reject(Objects.requireNonNullElse(announcementId(sent), id), content, why)
+                ? new Decision.Reject(Objects.requireNonNullElse(announcementId(sent), id), sent, why)
                 : new Decision.Wait(id, why);
     }
 
@@ -177,7 +226,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
 
     /// No bank calls a transaction rejected that another bank, or another of its own ids, may have paid.
     private Settlement answerFrom(Stored stored, Instruction sent, Settlement judged) {
-        if (!Verdict.of(judged.answer()).isRejection()) return judged;
+        if (!isRejection(judged)) return judged;
         Identity identity = sent.identity();
         boolean isSealed = !judged.salt().isEmpty();
         if (earlier.isOld(stored)
@@ -187,17 +236,13 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
         return why == null ? judged : Settlement.uncertified(stored.id(), Status.INVALID, why.label());
     }
 
-    /// What its kin has paid is this very transaction only if the seal shows it. Otherwise the answer speaks of its own
-    /// id, which has not applied, and is final only if no text with that id could be paid.
-    private Settlement besideKin(UUID own, boolean isSure, Instruction sent, Settlement judged) {
+    /// What its kin has paid is this very transaction only if the seal shows it. Otherwise a person must look.
+    private Settlement besideKin(UUID own, Instruction sent, Settlement judged) {
         Answer answer = judged.answer();
         if (answer.isApplied() && !answer.reason().equals(Settlement.CONTENT_NOT_COMPARED)) return judged;
-        if (answer.status() == Status.PENDING) return Settlement.uncertified(own, Status.PENDING, answer.reason());
-        // With another header, a flagged one would not look as far back.
-        boolean isInDoubt = !isSure || sent.identity().isFlagged() || answer.status() != Status.CONFLICT;
-        return isInDoubt || whyOnlyLooks(sent) != null
-                ? held(own, sent)
-                : Settlement.uncertified(own, Status.CONFLICT, answer.reason());
+        return answer.status() == Status.PENDING
+                ? Settlement.uncertified(own, Status.PENDING, answer.reason())
+                : held(own, sent);
     }
 
     private Settlement held(UUID own, Instruction sent) {
@@ -212,7 +257,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
         UUID first = former.isEmpty() ? ownId(identity) : former.getFirst();
         if (settlement.answer().isApplied()) return settlement.id().equals(first) ? -1 : 0;
         if (!settlement.salt().isEmpty()) return 1;
-        return Verdict.of(settlement.answer()).isRejection() ? ANOTHERS : 2;
+        return isRejection(settlement) ? ANOTHERS : 2;
     }
 
     private UUID ownId(Identity identity) {

@@ -96,13 +96,20 @@ public sealed interface Decision {
         }
     }
 
-    /// It cancels the id.
+    /// It cancels the id, and takes the transaction's names as a transfer does.
     sealed interface Rejection extends Write {
+        Instruction sent();
+
         String reason();
+
+        @Override
+        default Hash content() {
+            return sent().content();
+        }
     }
 
     /// The payee's bank has rejected it with this code.
-    record Refused(UUID id, Hash content, String code) implements Rejection {
+    record Refused(UUID id, Instruction sent, String code) implements Rejection {
         @Override
         public String reason() {
             return Verdict.byPayee(code);
@@ -110,11 +117,16 @@ public sealed interface Decision {
 
         @Override
         public Operation operation(Seal seal, Payers payers) {
-            return new Operation.Cancel(id, seal.refused(code));
+            return new Operation.Cancel(id, seal.refused(code, new Kinship(sent, payers).namesEnded()));
         }
     }
 
-    record Reject(UUID id, Hash content, Obstacle why) implements Rejection {
+    record Reject(UUID id, Instruction sent, Obstacle why) implements Rejection {
+        /// An announcement leaves its names to its cover.
+        public boolean takesNames() {
+            return why != Obstacle.SETTLED_ELSEWHERE;
+        }
+
         @Override
         public String reason() {
             return why.label();
@@ -122,7 +134,31 @@ public sealed interface Decision {
 
         @Override
         public Operation operation(Seal seal, Payers payers) {
-            return new Operation.Cancel(id, seal.rejecting(why));
+            Reference head = seal.rejecting(why);
+            return new Operation.Cancel(
+                    id, takesNames() ? Seal.ending(head, new Kinship(sent, payers).namesEnded()) : head);
+        }
+    }
+
+    /// Its id is used, by something that has not taken its names. So a copy could still pay, and a second cancel has to
+    /// take them before it may be called rejected.
+    ///
+    /// @param then the answer once that is certified
+    /// @param isFurther whether it is not the text that the id's own cancel has ended
+    record Close(Settlement then, Instruction sent, boolean isFurther) implements Decision {
+        @Override
+        public UUID id() {
+            return then.id();
+        }
+
+        public Close asFurther() {
+            return new Close(then, sent, true);
+        }
+
+        public Operation operation(Payers payers) {
+            return new Operation.Cancel(
+                    isFurther ? BookkeepingIds.ofClosing(id(), sent.content()) : BookkeepingIds.ofClosing(id()),
+                    Seal.ending(Stored.closing(id()), new Kinship(sent, payers).namesEnded()));
         }
     }
 

@@ -45,6 +45,10 @@ public final class FinalAnswers {
         if (answers.size() > MOST) answers.pollFirstEntry();
     }
 
+    private synchronized void remove(SequencedMap<Key, Settlement> answers, Key key) {
+        answers.remove(key);
+    }
+
     /// As one request sees them.
     public Recollection at(Gateway gateway, SaltKeys keys, Await await) {
         return new View(gateway, keys, await);
@@ -91,7 +95,12 @@ public final class FinalAnswers {
             Status status = found.answer().status();
             if (!status.isCertified() && status != Status.CONFLICT) {
                 Settlement known = recall(answers, key);
-                return known == null ? found : known;
+                // A gateway of an earlier release pays the copy of a rejected payment.
+                boolean isOverturned = known != null
+                        && !known.answer().isApplied()
+                        && !found.similarAt().isEmpty();
+                if (isOverturned) remove(answers, key);
+                return known == null || isOverturned ? found : known;
             }
             put(answers, key, found.asReplay());
             return found;

@@ -64,6 +64,15 @@ public final class Kinship {
         return new Seal.Names(all.subList(0, Math.min(all.size(), SealNames.MOST)), own == Naming.BOTH);
     }
 
+    /// What its rejection's seal is to carry. There is at least one, by which a reader knows that they are all there.
+    List<Long> namesEnded() {
+        List<Long> all = names().all();
+        return (all.isEmpty() ? List.of(Seal.shortName(identity.tidyId())) : all)
+                .stream()
+                        .map(name -> SealNames.ended(idOf(name)).getLeastSignificantBits())
+                        .toList();
+    }
+
     /// The ids that paying it uses, beside its own.
     List<UUID> idsLeft() {
         var all = new ArrayList<UUID>();

@@ -55,8 +55,8 @@ record Likeness(Instruction sent, Stored stored, SaltKeys keys, EarlierReleases 
         Reference reference = transfer.reference();
         OptionalInt keyId = Seal.keyIdOf(reference);
         Seal own = keyId.isEmpty() ? null : keys.sealWith(keyId.getAsInt(), sent.content());
-        if (own == null) return duplicate();
         boolean mayHavePaid = mayHaveMoved(transfer.from(), transfer.to());
+        if (own == null) return mayHavePaid ? undecided() : duplicate();
         Finding found = MeaningCheck.compare(reference, sent.variants().meanings(), own.checkKey());
         ZonedDates dates = sent.variants().zonedDates();
         if (found == Finding.NOTHING && dates != null) {

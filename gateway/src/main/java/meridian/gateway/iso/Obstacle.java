@@ -65,6 +65,8 @@ public enum Obstacle {
     SAME_AS_EARLIER_RETURN(25, "AM05", false),
     /// While it was on offer, a copy of it was paid under another id.
     PAID_UNDER_ANOTHER_ID(30, "AM05", false),
+    /// Likewise, a copy of it was rejected.
+    REJECTED_UNDER_ANOTHER_ID(31, "AM05", false),
     /// The other bank has left too many messages of transfers untaken.
     TOO_MANY_MESSAGES(0, "", false),
     /// Several banks have paid under the id that a return quotes, and it names none of them.
@@ -83,6 +85,8 @@ public enum Obstacle {
     TOO_MANY_OFFERS(0, "", false),
     /// A return quotes an identifier of which its payment has left no trace here.
     IDENTIFIERS_NOT_COMPARED(0, "", false),
+    /// No credit has the names that a return quotes, but one with a UETR need not have them.
+    UNKNOWN_WITHOUT_UETR(0, "", false),
     /// The gateway may have forgotten the payment that is quoted, and can find it only by its place.
     BEYOND_HORIZON(0, "", false),
     /// The caller's token is limited to other accounts.
@@ -152,6 +156,11 @@ public enum Obstacle {
     /// Whether a cancel with this reason says nothing of the transaction that it seals.
     boolean onlyHeldAPlace() {
         return this == ID_REUSED || this == PAID_BY_ANOTHER_BANK;
+    }
+
+    /// Whether a cancel with this reason only ends an offer, and leaves its payment to a copy.
+    boolean yieldsToACopy() {
+        return this == PAID_UNDER_ANOTHER_ID || this == REJECTED_UNDER_ANOTHER_ID;
     }
 
     /// The stable spelling in files and APIs.

@@ -3,6 +3,7 @@ package meridian.gateway.iso;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -32,7 +33,7 @@ public record Seal(Reference reference, String salt, int mask, long checkKey) {
     private static final byte REJECTION = 0x09;
     private static final byte VERSIONED = 0x0A;
     private static final byte ACCEPTED = 0x0C;
-    private static final byte REFUSED = 0x0D;
+    private static final byte REFUSED = SealNames.REFUSED;
     private static final byte NAMED = SealNames.NAMED;
     private static final byte NAMED_AND_ACCEPTED = SealNames.NAMED_AND_ACCEPTED;
     private static final int LIKELY_VERSIONS = 20;
@@ -63,9 +64,17 @@ public record Seal(Reference reference, String salt, int mask, long checkKey) {
         return new Seal(Reference.of(bytes.array()), HexFormat.of().formatHex(salt), 0);
     }
 
-    /// The reference of the cancel that rejects this content.
+    /// The reference of the cancel that ends this content's id, and takes none of its names.
     public Reference rejecting(Obstacle reason) {
         return tagged(REJECTION, reason.number());
+    }
+
+    /// A cancel's 32 bytes, lengthened by what it [takes][Kinship#namesEnded].
+    static Reference ending(Reference head, List<Long> names) {
+        var bytes =
+                ByteBuffer.wrap(lengthened(head, names.subList(1, names.size())).bytes());
+        return Reference.of(
+                bytes.putLong(TAIL_AT - SealNames.CHECK_BYTES, names.getFirst()).array());
     }
 
     /// The reference of the transfer.
@@ -102,9 +111,11 @@ public record Seal(Reference reference, String salt, int mask, long checkKey) {
     }
 
     /// The reference of the cancel that follows the payee's rejection. Only the two banks can read the code in it.
-    Reference refused(String code) {
+    Reference refused(String code, List<Long> names) {
         int plain = ByteBuffer.allocate(Integer.BYTES).put(code.getBytes(UTF_8)).getInt(0);
-        return lengthened(tagged(REFUSED, 0), List.of(Integer.toUnsignedLong(plain ^ mask)));
+        var tail = new ArrayList<>(names);
+        tail.add(Integer.toUnsignedLong(plain ^ mask));
+        return ending(tagged(REFUSED, 0), tail);
     }
 
     /// What is the same in every operation that a seal binds.

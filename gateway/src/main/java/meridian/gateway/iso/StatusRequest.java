@@ -4,9 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import meridian.client.Answer;
-import meridian.client.Status;
 import meridian.gateway.iso.Message.References;
 import meridian.protocol.agent.AgentKey;
 import meridian.protocol.operation.AccountId;
@@ -159,15 +158,35 @@ public record StatusRequest(
         return named != null && named.bank() == debited.bank() && !named.equals(debited);
     }
 
+    /// Whether it quotes a creditor who is known to be another than a payment's.
+    ///
+    /// @param credited null unless it has paid
+    /// @param mayPassOn whether the request names the payee's bank, which may then be on the way to the creditor's
+    public boolean namesAnotherCreditor(
+            int payee, @Nullable AccountId credited, boolean mayPassOn, Translator translator) {
+        if (isAbout(Kind.RETURN)) return false;
+        Customer creditor = original.particulars().creditor();
+        AccountId named = creditor.hasAccount()
+                ? translator.router().accountOf(creditor, translator.agentOf(payee), payee)
+                : null;
+        int bank = named != null ? named.bank() : bankOf(creditor, translator);
+        if (bank >= 0 && bank != payee) return !mayPassOn;
+        return named != null && credited != null && !named.equals(credited);
+    }
+
     /// By what this bank's id holds.
-    public static Verdict verdictOf(Stored stored, SaltKeys keys) {
-        return switch (stored.operation()) {
-            case Operation.Transfer _ -> Verdict.of(stored.outcome());
-            case Operation.Cancel cancel
-            when stored.pointsTo() == null && !Seal.onlyHeldAPlace(cancel.reference()) ->
-                Verdict.of(Answer.uncertified(Status.CANCELLED, keys.reasonIn(cancel.reference())));
-            default -> Verdict.pending(Settlement.CONTENT_NOT_COMPARED);
+    ///
+    /// @param isClosed see [Finality#of]. It is asked only where that decides
+    public static Verdict verdictOf(Stored stored, SaltKeys keys, BooleanSupplier isClosed) {
+        boolean isOfAPayment = switch (stored.operation()) {
+            case Operation.Transfer _ -> true;
+            case Operation.Cancel cancel -> stored.pointsTo() == null && !Seal.onlyHeldAPlace(cancel.reference());
+            default -> false;
         };
+        if (!isOfAPayment) return Verdict.pending(Settlement.CONTENT_NOT_COMPARED);
+        Finality shown = Finality.of(stored, keys, false);
+        return (shown instanceof Finality.Unclosed ? Finality.of(stored, keys, isClosed.getAsBoolean()) : shown)
+                .verdict();
     }
 
     /// Whether the payment may have a UETR, and so another id than those that are quoted.

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /// @param isOfFirstRelease whether it has no reference and release 1.0.0 made it
 public record Stored(Operation operation, Answer outcome, long timeMs, boolean isOfFirstRelease) {
     private static final byte POINTER = 0x0B;
+    private static final byte CLOSING = 0x11;
     private static final int POINTER_BYTES = 1 + 2 * Long.BYTES;
 
     public Original.Place place() {
@@ -33,6 +34,21 @@ public record Stored(Operation operation, Answer outcome, long timeMs, boolean i
         var bytes = ByteBuffer.allocate(POINTER_BYTES).put(POINTER);
         bytes.putLong(to.getMostSignificantBits()).putLong(to.getLeastSignificantBits());
         return new Operation.Cancel(from, Reference.of(bytes.array()));
+    }
+
+    /// The first 32 bytes of the cancel that takes the names of the payment with this id: see [Decision.Close].
+    static Reference closing(UUID payment) {
+        var bytes = ByteBuffer.allocate(Reference.MAX_BYTES).put(CLOSING);
+        bytes.putLong(payment.getMostSignificantBits()).putLong(payment.getLeastSignificantBits());
+        return Reference.of(bytes.array());
+    }
+
+    /// The id of the payment whose names it has taken.
+    UUID paymentId() {
+        if (!(operation instanceof Operation.Cancel cancel)
+                || !cancel.reference().isLongSeal()) return id();
+        var bytes = ByteBuffer.wrap(cancel.reference().bytes());
+        return bytes.get() == CLOSING ? new UUID(bytes.getLong(), bytes.getLong()) : id();
     }
 
     /// The id that stands in for this one, or null. Release 3.0.0 paid identifiers that have surplus spaces under an id

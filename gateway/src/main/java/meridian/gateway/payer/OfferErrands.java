@@ -102,8 +102,10 @@ final class OfferErrands {
         boolean isUsed = answer.status().isCertified() && settlement.id().equals(ticket.id());
         boolean isCredited = answer.isApplied() && payment.payeeBy(settlement.stored()) == asked;
         if (isUsed && !isCredited) partsOf(payment).vouchers().show(ticket.ref(), answer, asked);
-        else if (!isUsed && (answer.isApplied() || !settlement.similarAt().isEmpty()))
-            partsOf(payment).vouchers().endAsDuplicate(ticket, asked);
+        else if (!isUsed)
+            settlement
+                    .overtakenBy()
+                    .ifPresent(why -> partsOf(payment).vouchers().endAsDuplicate(ticket, asked, why));
     }
 
     private static OfferParts partsOf(OpenPayment payment) {

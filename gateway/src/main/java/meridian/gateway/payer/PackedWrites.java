@@ -33,7 +33,9 @@ final class PackedWrites {
 
     /// @throws IllegalArgumentException if its operation cannot be submitted. Nothing is added then
     void add(OpenPayment payment, boolean withClaim) {
-        SealedWrite write = ((PaymentState.Submitted) payment.state).write();
+        SealedWrite write = payment.state instanceof PaymentState.Closing closing
+                ? closing.write()
+                : ((PaymentState.Submitted) payment.state).write();
         int position = operations.count();
         operations.addSealed(write.operation());
         positions[payments.size()] = position;

@@ -201,6 +201,7 @@ final class PayerShard implements Shard.Worker<Runnable> {
             case PaymentState.Submitted _ -> {
                 if (payment.cohort.file == null) submit(payment);
             }
+            case PaymentState.Closing _ -> ledger.want(Want.RESUBMISSION, payment);
             case PaymentState.Telling(Settlement paid) -> {
                 forget(payment);
                 offers.settled(payment, paid);
@@ -252,6 +253,7 @@ final class PayerShard implements Shard.Worker<Runnable> {
 
     private void close(OpenPayment payment) {
         forget(payment);
+        payment.machine.withdraw();
         payment.cohort.ended();
         for (OpenPayment each : payment.followers)
             start(each, payment.machine.hasActed() ? new PaymentEvent.Conclude() : GO_ON);

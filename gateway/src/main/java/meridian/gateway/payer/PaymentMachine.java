@@ -15,7 +15,9 @@ import meridian.client.Answer;
 import meridian.client.Reasons;
 import meridian.client.Rival;
 import meridian.client.Status;
+import meridian.client.core.write.OfferedNames;
 import meridian.gateway.iso.Decision;
+import meridian.gateway.iso.Finality;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.LedgerCalls;
 import meridian.gateway.iso.Obstacle;
@@ -36,6 +38,7 @@ import meridian.gateway.payer.PaymentEvent.Told;
 import meridian.gateway.payer.PaymentEvent.Used;
 import meridian.gateway.payer.PaymentState.Asking;
 import meridian.gateway.payer.PaymentState.Behind;
+import meridian.gateway.payer.PaymentState.Closing;
 import meridian.gateway.payer.PaymentState.Confirming;
 import meridian.gateway.payer.PaymentState.Counting;
 import meridian.gateway.payer.PaymentState.Doubting;
@@ -104,6 +107,9 @@ final class PaymentMachine {
     /// Under which its token's limits have admitted it.
     private @Nullable UUID admittedId;
 
+    /// From its first offer on, the rejection of a later copy waits for it.
+    private OfferedNames.@Nullable Entry onOffer;
+
     private boolean hasLooked;
     private int submissions;
 
@@ -134,6 +140,7 @@ final class PaymentMachine {
             case Asking ask when event instanceof Said said -> judged(ask, said);
             case Saving saving when event instanceof GoOn -> hear(saving.transfer());
             case Submitted(SealedWrite write) when event instanceof Answered(Answer answer) -> answered(write, answer);
+            case Closing closing when event instanceof Answered(Answer answer) -> closed(closing.close(), answer);
             case Telling(Settlement paid) when event instanceof Told(boolean isSafe) -> new Ended(asTold(paid, isSafe));
             case PaymentState _
             when event instanceof Failed(Throwable cause) -> end(LedgerCalls.unavailable(decision.id(), cause));
@@ -163,7 +170,12 @@ final class PaymentMachine {
     /// What must go to the ledger with its operation, or null.
     @Nullable
     Operation claim() {
-        return isResent || decision instanceof Decision.Rejection ? null : plan.claim();
+        return isResent || (decision instanceof Decision.Reject reject && !reject.takesNames()) ? null : plan.claim();
+    }
+
+    /// Call it once it has ended.
+    void withdraw() {
+        if (onOffer != null) terms.gateway().offered().close(onOffer);
     }
 
     private PaymentState begin() {
@@ -231,8 +243,13 @@ final class PaymentMachine {
         return seek(
                 goal,
                 Stream.concat(
-                        plan.ids().stream().filter(mayBeUsed),
+                        plan.ids().stream().filter(mayBeUsed).flatMap(PaymentMachine::withEnded),
                         plan.earlierKeys().stream().filter(earlier::containsKey)));
+    }
+
+    /// A name counts as used if a payment has paid with it, or has ended with it.
+    private static Stream<UUID> withEnded(UUID id) {
+        return SealNames.isOfAName(id) ? Stream.of(id, SealNames.ended(id)) : Stream.of(id);
     }
 
     private PaymentState seek(Goal goal, Stream<UUID> keys) {
@@ -259,12 +276,52 @@ final class PaymentMachine {
     private PaymentState decideAnew(Goal goal) {
         Decision anew = terms.decider().decide(sent, stored, terms.keys());
         decision = anew instanceof Decision.Pay && heard != null ? heard : anew;
+        if (decision instanceof Decision.Close close) return close(close);
         if (!(decision instanceof Decision.Repeat(Settlement found))) return pursue(goal);
         // A respelled return or pacs.009 does not open its seal, so it cannot stand in for a message that was lost.
         Stored paid = stored.get(found.id());
         boolean isInDoubt =
                 found.answer().isApplied() && found.salt().isEmpty() && paid != null && paid.announcesMessage();
         return isInDoubt ? new Doubting(found) : end(found);
+    }
+
+    private PaymentState close(Decision.Close close) {
+        var write = SealedWrite.of(close, terms.decider(), plan.ids(), stored.keySet());
+        if (waitsForItsOriginal(write)) return end(held());
+        submissions++;
+        return new Closing(close, write);
+    }
+
+    private PaymentState closed(Decision.Close close, Answer answer) {
+        if (answer.reason().equals(Rival.REASON)) return unlessContended(Goal.GIVE_UP);
+        if (answer.reason().equals(Rival.ON_OFFER)) return end(held());
+        // Another text, or this one in another message, has been closed under its id.
+        if (answer.status() == Status.CONFLICT) return close.isFurther() ? end(close.then()) : close(close.asFurther());
+        return end(
+                answer.status().isCertified()
+                        ? close.then()
+                        : Settlement.uncertified(close.id(), Status.PENDING, Finality.COPY_MAY_PAY));
+    }
+
+    private PaymentState unlessContended(Goal goal) {
+        return submissions < MOST_SUBMISSIONS
+                ? new Looking(goal)
+                : end(Settlement.uncertified(decision.id(), Status.PENDING, CONTENDED));
+    }
+
+    /// A rejection would take the names that an earlier offer needs, if its payee accepts it.
+    private boolean waitsForItsOriginal(SealedWrite ending) {
+        return terms.gateway().offered().hasBefore(onOffer, decision.id(), ending.rivals());
+    }
+
+    private Settlement held() {
+        verdict = null;
+        return Settlement.uncertified(decision.id(), Status.INVALID, Obstacle.POSSIBLE_DUPLICATE.label());
+    }
+
+    private PaymentState holdBack() {
+        verdict = null;
+        return hear(new Decision.Wait(decision.id(), Obstacle.POSSIBLE_DUPLICATE));
     }
 
     private PaymentState pursue(Goal goal) {
@@ -311,6 +368,10 @@ final class PaymentMachine {
 
     private PaymentState ask(Decision.Pay pay) {
         offered = terms.keys().seal(pay.content());
+        if (onOffer == null)
+            onOffer = terms.gateway()
+                    .offered()
+                    .open(pay.id(), () -> terms.decider().idsLeftBy(sent));
         return new Asking(pay, offered, deadlineMs);
     }
 
@@ -319,14 +380,14 @@ final class PaymentMachine {
         verdict = null;
         // The queue alone says when a payment that may wait has run out.
         boolean rejects = why.canReject() && !terms.way().mayWait();
-        return hear(rejects ? new Decision.Reject(pay.id(), pay.content(), why) : new Decision.Wait(pay.id(), why));
+        return hear(rejects ? new Decision.Reject(pay.id(), sent, why) : new Decision.Wait(pay.id(), why));
     }
 
     private PaymentState judged(Asking ask, Said said) {
         Decision.Pay pay = ask.pay();
         verdict = said.verdict();
         SignedVerdict.Word word = verdict.word();
-        if (!word.accepts()) return hear(new Decision.Refused(pay.id(), pay.content(), word.code()));
+        if (!word.accepts()) return hear(new Decision.Refused(pay.id(), sent, word.code()));
         deadlineMs = said.deadlineMs();
         long payByMs = Math.min(deadlineMs, word.payByMs());
         var transfer = new Decision.Accepted(pay, verdict.account(), payByMs, terms.isBankTransfer());
@@ -343,18 +404,20 @@ final class PaymentMachine {
 
     private PaymentState submit() {
         if (!(decision instanceof Decision.Write write)) return conclude();
+        SealedWrite sealed = plan.write() != null && stored.isEmpty() ? plan.write() : sealed(write);
+        if (write instanceof Decision.Rejection && waitsForItsOriginal(sealed)) return holdBack();
         submissions++;
-        if (plan.write() != null && stored.isEmpty()) return new Submitted(plan.write());
+        return new Submitted(sealed);
+    }
+
+    private SealedWrite sealed(Decision.Write write) {
         Seal seal = requireNonNullElseGet(offered, () -> terms.keys().seal(write.content()));
-        return new Submitted(SealedWrite.of(write, seal, terms.decider(), plan.ids(), stored.keySet()));
+        return SealedWrite.of(write, seal, terms.decider(), plan.ids(), stored.keySet());
     }
 
     private PaymentState answered(SealedWrite write, Answer answer) {
-        if (answer.reason().equals(Rival.REASON)) {
-            return submissions < MOST_SUBMISSIONS
-                    ? new Looking(Goal.SEARCH)
-                    : end(Settlement.uncertified(decision.id(), Status.PENDING, CONTENDED));
-        }
+        if (answer.reason().equals(Rival.REASON)) return unlessContended(Goal.SEARCH);
+        if (answer.reason().equals(Rival.ON_OFFER)) return holdBack();
         // A spare hears this of all that its writer had yet to answer, so the transfer may be on its way.
         if (answer.status() == Status.PENDING && Reasons.needsNewAcceptance(answer.reason())) {
             isStale = true;

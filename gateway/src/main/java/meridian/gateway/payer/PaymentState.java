@@ -31,7 +31,7 @@ sealed interface PaymentState {
             case Looking each -> each.goal == Goal.SEARCH;
             case Fetching each -> each.goal == Goal.SEARCH || each.goal == Goal.ACT;
             case New _, Searching _, Counting _, Confirming _, Asking _, Saving _, Submitted _ -> true;
-            case Behind _, Doubting _, Telling _, Ended _, Broken _ -> false;
+            case Behind _, Closing _, Doubting _, Telling _, Ended _, Broken _ -> false;
         };
     }
 
@@ -72,6 +72,9 @@ sealed interface PaymentState {
 
     /// The ledger's answer.
     record Submitted(SealedWrite write) implements PaymentState {}
+
+    /// The ledger's answer to the cancel that takes its names. That pays nothing, so it keeps no order.
+    record Closing(Decision.Close close, SealedWrite write) implements PaymentState {}
 
     /// A second disk for the message of a pacs.009 that has paid.
     record Telling(Settlement paid) implements PaymentState {}

@@ -8,6 +8,7 @@ import meridian.gateway.iso.Decider;
 import meridian.gateway.iso.Decision;
 import meridian.gateway.iso.Seal;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.SealNames;
 
 /// A transfer or a rejection, ready to be submitted. Both carry their transaction's [Seal], so the gateway's index of
 /// ids replays a true resend by itself.
@@ -16,10 +17,20 @@ import meridian.protocol.operation.Operation;
 record SealedWrite(Operation operation, String salt, List<UUID> rivals) {
     /// @param weighed the used ids that the decision has taken into account
     static SealedWrite of(Decision.Write write, Seal seal, Decider decider, List<UUID> ids, Set<UUID> weighed) {
+        return new SealedWrite(write.operation(seal, decider.payers()), seal.salt(), rivalsOf(write, ids, weighed));
+    }
+
+    static SealedWrite of(Decision.Close close, Decider decider, List<UUID> ids, Set<UUID> weighed) {
+        return new SealedWrite(close.operation(decider.payers()), "", rivalsOf(close, ids, weighed));
+    }
+
+    private static List<UUID> rivalsOf(Decision decision, List<UUID> ids, Set<UUID> weighed) {
         var rivals = new ArrayList<UUID>(ids.size());
         for (UUID id : ids) {
-            if (!id.equals(write.id()) && !weighed.contains(id)) rivals.add(id);
+            boolean isWeighed = !weighed.isEmpty()
+                    && (weighed.contains(id) || (SealNames.isOfAName(id) && weighed.contains(SealNames.ended(id))));
+            if (!id.equals(decision.id()) && !isWeighed) rivals.add(id);
         }
-        return new SealedWrite(write.operation(seal, decider.payers()), seal.salt(), rivals);
+        return rivals;
     }
 }

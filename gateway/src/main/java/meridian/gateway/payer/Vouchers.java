@@ -8,11 +8,14 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import meridian.client.Answer;
 import meridian.client.Status;
 import meridian.client.core.Gateway;
@@ -22,6 +25,7 @@ import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.SaltDeposit;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Seal;
+import meridian.gateway.iso.Settlement;
 import meridian.gateway.letter.Note;
 import meridian.gateway.letter.Ticket;
 import meridian.protocol.crypto.Hash;
@@ -51,9 +55,19 @@ public final class Vouchers {
     private final Offers offers;
     private final Map<Integer, TokenBucket> byBank = new HashMap<>();
     private final TokenBucket inAll;
+    private final Function<Ticket.Ref, CompletableFuture<Optional<Settlement>>> byText;
+    private final Set<Ticket.Ref> ending = new HashSet<>();
     private boolean isLearning;
 
-    public Vouchers(Gateway gateway, Loop loop, Post post, SaltKeys keys, Offers offers) {
+    /// @param byText ends the payment of one of the bank's offers unpaid. It gives nothing if the text is lost
+    public Vouchers(
+            Gateway gateway,
+            Loop loop,
+            Post post,
+            SaltKeys keys,
+            Offers offers,
+            Function<Ticket.Ref, CompletableFuture<Optional<Settlement>>> byText) {
+        this.byText = byText;
         this.gateway = gateway;
         this.loop = loop;
         this.post = post;
@@ -90,11 +104,27 @@ public final class Vouchers {
         if (!share.tryTake(1, loop.nanoTime()) || !inAll.tryTake(1, loop.nanoTime())) return;
         boolean isAbandoned = offers.isAbandoned(ticket);
         var _ = gateway.known(ticket.id(), PATIENCE)
-                .thenCompose(known -> known.isEmpty() && isAbandoned
-                        ? cancel(ticket, Obstacle.NOT_PAID_IN_TIME).thenApply(Optional::of)
-                        : completedFuture(known))
+                .thenComposeAsync(
+                        known -> known.isEmpty() && isAbandoned ? end(ticket) : completedFuture(known), loop::post)
                 .thenAccept(known -> known.filter(answer -> answer.status().isCertified())
                         .ifPresent(answer -> show(ticket.ref(), answer, line::reply)));
+    }
+
+    /// A ticket has none of its payment's names. So the offer is ended by its text, as a late resend would end it. With
+    /// no text only its id is cancelled, which its payer does not take for a rejection: see [Finality].
+    private CompletableFuture<Optional<Answer>> end(Ticket ticket) {
+        if (!ending.add(ticket.ref())) return completedFuture(Optional.empty());
+        return byText.apply(ticket.ref())
+                .exceptionally(_ -> Optional.empty())
+                .thenCompose(found -> {
+                    Settlement ended = found.orElse(null);
+                    if (ended != null
+                            && ended.id().equals(ticket.id())
+                            && ended.answer().status().isCertified()) return completedFuture(ended.answer());
+                    return cancel(ticket, found.flatMap(Settlement::overtakenBy).orElse(Obstacle.NOT_PAID_IN_TIME));
+                })
+                .whenComplete((_, _) -> loop.post(() -> ending.remove(ticket.ref())))
+                .thenApply(Optional::of);
     }
 
     /// Tells a payee where to find what became of an offer's id. Any thread may call it. If it fails, the payee asks.
@@ -113,8 +143,8 @@ public final class Vouchers {
 
     /// Ends an offer that a copy has overtaken, which would otherwise seem to its payee to have come too late. Any
     /// thread may call it.
-    void endAsDuplicate(Ticket ticket, int payee) {
-        var _ = cancel(ticket, Obstacle.PAID_UNDER_ANOTHER_ID).thenAccept(answer -> {
+    void endAsDuplicate(Ticket ticket, int payee, Obstacle why) {
+        var _ = cancel(ticket, why).thenAccept(answer -> {
             if (answer.status().isCertified()) show(ticket.ref(), answer, payee);
         });
     }

@@ -13,13 +13,11 @@ import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import meridian.client.Reasons;
 import meridian.client.Status;
-import meridian.gateway.iso.Decision;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.limit.DayCount;
 import meridian.gateway.limit.Debit;
-import meridian.gateway.payer.BankPayer;
 import meridian.gateway.queue.TurnEvent.Failed;
 import meridian.gateway.queue.TurnEvent.Screened;
 import meridian.gateway.queue.TurnState.Errand;
@@ -201,8 +199,8 @@ final class QueueTurns {
     private void useUp(Turn turn, boolean isCopy) {
         QueueTerms.Name name = turn.entry.terms().name();
         Operation cancel = isCopy
-                ? new Decision.Reject(name.id(), name.content(), Obstacle.PAID_UNDER_ANOTHER_ID)
-                        .operation(ground.means().keys().seal(name.content()), BankPayer.payersAt(ground.gateway()))
+                ? new Operation.Cancel(
+                        name.id(), ground.means().keys().seal(name.content()).rejecting(Obstacle.PAID_UNDER_ANOTHER_ID))
                 : new Operation.Cancel(name.id());
         var _ = ground.gateway()
                 .submit(cancel, QueueGround.PATIENCE)

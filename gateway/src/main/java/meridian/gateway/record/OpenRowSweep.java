@@ -12,14 +12,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import meridian.client.core.Gateway;
+import meridian.gateway.iso.BookkeepingIds;
+import meridian.gateway.iso.Finality;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Seal;
+import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Ticket;
 import meridian.gateway.store.Fate;
 import meridian.gateway.store.Fates;
-import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.Receipt;
+import meridian.protocol.wire.Bytes;
 
 /// Finds the rejections that no running payment will tell of, as when its gateway was killed or a restart ceremony has
 /// voided the row's. It goes round the rows that have long been open. One thread runs it, which may wait for the disk.
@@ -31,22 +34,27 @@ final class OpenRowSweep {
     private static final long NEAR_MS = 120_000;
     private static final Duration PATIENCE = Duration.ofSeconds(2);
     private static final Verdict UNDER_ANOTHER_REF = Verdict.rejected("AM05", Fate.UNDER_ANOTHER_REF);
+    private static final CompletableFuture<Void> DONE = CompletableFuture.allOf();
 
     private final Gateway gateway;
     private final RecordTables record;
     private final PaymentLog log;
     private final SaltKeys keys;
     private final Function<Ticket, CompletableFuture<Optional<Fate>>> fates;
+    private final Function<Bytes, CompletableFuture<Settlement>> ending;
     private RowKey position = RowKey.before(RowKey.Stage.OPEN, 0);
 
     /// @param gateway until its next restart ceremony
     /// @param fates asks what has become of an offer to this bank
+    /// @param ending takes the names of one of its own payments, given the message
     OpenRowSweep(
             Gateway gateway,
             RecordTables record,
             PaymentLog log,
             SaltKeys keys,
-            Function<Ticket, CompletableFuture<Optional<Fate>>> fates) {
+            Function<Ticket, CompletableFuture<Optional<Fate>>> fates,
+            Function<Bytes, CompletableFuture<Settlement>> ending) {
+        this.ending = ending;
         this.gateway = gateway.withNoCaller();
         this.record = record;
         this.log = log;
@@ -66,7 +74,7 @@ final class OpenRowSweep {
             if (row.subject().isSent() && !used.get(next)) continue;
             for (RecordFact.Text text :
                     record.textsOf(row, false).stream().limit(1).toList()) {
-                if (row.subject().isSent()) questions.add(askLedger(text));
+                if (row.subject().isSent()) questions.add(askLedger(text, record.xmlOf(row)));
                 else if (text.isOffer() && text.deadlineMs() < reach.feedMs() + NEAR_MS)
                     questions.add(askPayer(text, reach.height()));
             }
@@ -99,28 +107,62 @@ final class OpenRowSweep {
                 }));
     }
 
-    private CompletableFuture<?> askLedger(RecordFact.Text text) {
+    private CompletableFuture<?> askLedger(RecordFact.Text text, Optional<Bytes> xml) {
         return gateway.known(text.subject().id(), PATIENCE)
                 .thenCompose(known -> known.filter(answer -> answer.status().isCertified())
                         .map(answer -> gateway.receiptAt(answer.height(), answer.index(), PATIENCE)
-                                .thenAccept(receipt -> weigh(text, receipt)))
+                                .thenCompose(receipt -> weigh(text, xml, receipt)))
                         .orElse(completedFuture(null)));
     }
 
     /// Its own transfer that has applied is left to the feed.
-    private void weigh(RecordFact.Text text, Receipt used) {
-        if (!used.operation().id().equals(text.subject().id())) return;
-        boolean isOusted = text.ticket(gateway.bank()).isOustedBy(used.operation());
-        if (!isOusted && used.outcome() == Outcome.APPLIED) return;
-        Verdict verdict = isOusted
-                ? Fates.ID_REUSED
-                : Verdict.ofUnpaid(used, new Seal(text.seal(), "", keys.maskOf(text.seal())));
+    private CompletableFuture<Void> weigh(RecordFact.Text text, Optional<Bytes> xml, Receipt used) {
+        UUID id = text.subject().id();
+        if (!used.operation().id().equals(id)) return DONE;
+        if (text.ticket(gateway.bank()).isOustedBy(used.operation())) return ended(text, Fates.ID_REUSED, used, true);
+        Verdict ofItsId = Verdict.ofUnpaid(used, new Seal(text.seal(), "", keys.maskOf(text.seal())));
+        return switch (Finality.of(used.operation(), ofItsId, false)) {
+            case Finality.Paid _ -> DONE;
+            case Finality.Dead dead -> ended(text, dead.verdict(), used, false);
+            case Finality.AsAnother copied -> ended(text, copied.verdict(), used, true);
+            case Finality.Unclosed _ ->
+                close(id, xml).thenCompose(closing -> switch (closing) {
+                    case TAKEN ->
+                        ended(text, Finality.of(used.operation(), ofItsId, true).verdict(), used, false);
+                    case BARRED -> ended(text, new Finality.AsAnother().verdict(), used, true);
+                    case OPEN -> DONE;
+                });
+        };
+    }
+
+    /// What has come of taking the names of a payment whose id is cancelled.
+    private enum Closing {
+        TAKEN,
+        /// A copy has them.
+        BARRED,
+        /// The row waits for the next round, or for a resend.
+        OPEN
+    }
+
+    private CompletableFuture<Closing> close(UUID id, Optional<Bytes> xml) {
+        CompletableFuture<Boolean> isBarred = xml.map(text -> ending.apply(text)
+                        .thenApply(ended -> ended.overtakenBy().isPresent())
+                        .exceptionally(_ -> false))
+                .orElse(completedFuture(false));
+        return isBarred.thenCompose(barred -> barred
+                ? completedFuture(Closing.BARRED)
+                : gateway.settledAmong(List.of(BookkeepingIds.ofClosing(id)), PATIENCE)
+                        .thenApply(settled -> settled.isEmpty() ? Closing.OPEN : Closing.TAKEN));
+    }
+
+    private CompletableFuture<Void> ended(RecordFact.Text text, Verdict verdict, Receipt used, boolean mayBePaid) {
         log.rejected(
                 text.subject(),
                 verdict,
                 used.proof().height(),
                 used.proof().index(),
                 gateway.lineage().restarts(),
-                false);
+                mayBePaid);
+        return DONE;
     }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -49,10 +50,22 @@ public final class PaymentLog {
     private final long lifeMs;
     private final LongSupplier clock;
     private final long place;
+    private final Function<Ticket.Ref, CompletableFuture<Optional<Bytes>>> texts;
     private @Nullable NewsNumber lastNumber;
 
-    /// @param place tells this gateway from its twins
+    /// One that reads nothing back.
     PaymentLog(@Nullable FactShelf shelf, long place, long lifeDays, LongSupplier clock) {
+        this(shelf, place, lifeDays, clock, _ -> completedFuture(Optional.empty()));
+    }
+
+    /// @param place tells this gateway from its twins
+    PaymentLog(
+            @Nullable FactShelf shelf,
+            long place,
+            long lifeDays,
+            LongSupplier clock,
+            Function<Ticket.Ref, CompletableFuture<Optional<Bytes>>> texts) {
+        this.texts = texts;
         this.shelf = shelf;
         this.clock = clock;
         // A payment can end on the day after its message.
@@ -71,6 +84,11 @@ public final class PaymentLog {
         if (shelf == null) return;
         var subject = new RowSubject(true, payment.payee, ticket.id(), ticket.ref(), payment.instruction.amount());
         putText(subject, false, 0, seal, payment.fields, payment.xml);
+    }
+
+    /// The message of what any of this bank's gateways has [#offered], if that has reached this one.
+    public CompletableFuture<Optional<Bytes>> textOfOwn(Ticket.Ref ref) {
+        return texts.apply(ref);
     }
 
     /// It waits in this bank's queue, until that time at the latest.

@@ -35,6 +35,7 @@ import meridian.gateway.store.KeptRows;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.FeedEntry;
+import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /// One bank's record of payments, on a thread of its own, so that no payment waits for a row or a search. It does
@@ -50,6 +51,9 @@ public final class PaymentRecord {
     /// For a twin's answer, so that a search which waits for nothing else can still be complete.
     private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
 
+    /// A payee waits meanwhile to hear how its offer has ended.
+    private static final Duration FOR_A_TEXT = Duration.ofSeconds(1);
+
     private static final Duration SWEEPING = Duration.ofSeconds(1);
     private static final long PAUSE_AFTER_FAILURE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -58,6 +62,7 @@ public final class PaymentRecord {
     /// @param loop its own, which may wait for the disk
     /// @param place tells this gateway from its twins
     /// @param fates asks what has become of an offer to this bank
+    /// @param ending see [meridian.gateway.payer.LostPayments#end]
     public record Ground(
             Gateway gateway,
             FeedReader reader,
@@ -66,7 +71,8 @@ public final class PaymentRecord {
             long place,
             long lifeDays,
             SaltKeys keys,
-            Function<Ticket, CompletableFuture<Optional<Fate>>> fates) {}
+            Function<Ticket, CompletableFuture<Optional<Fate>>> fates,
+            Function<Bytes, CompletableFuture<Settlement>> ending) {}
 
     /// One page of a search.
     ///
@@ -102,7 +108,7 @@ public final class PaymentRecord {
         this.ground = ground;
         loop = ground.loop;
         owner = KeptRows.ownerOf(ground.gateway.genesis().hash(), ground.gateway.bank());
-        log = new PaymentLog(ground.shelf, ground.place, ground.lifeDays, loop::wallMillis);
+        log = new PaymentLog(ground.shelf, ground.place, ground.lifeDays, loop::wallMillis, this::textOfOwn);
         opensNanos = loop.nanoTime();
         steppedNanos = opensNanos;
         ground.shelf.feed(arrivals, () -> {
@@ -199,6 +205,14 @@ public final class PaymentRecord {
                             return new Found(found.payments(), found.next(), taken.asOf, taken.isComplete);
                         },
                         threads);
+    }
+
+    private CompletableFuture<Optional<Bytes>> textOfOwn(Ticket.Ref ref) {
+        return once((present, _) -> present.hasTakenFacts(), FOR_A_TEXT)
+                .thenApplyAsync(
+                        present -> Optional.ofNullable(present.record.rowNamed(new RowSubject.Name(true, ref)))
+                                .flatMap(stored -> present.record.xmlOf(stored.row())),
+                        loop::post);
     }
 
     private static boolean hasFeedThrough(long height, OutcomeReading.Reach reach) {
@@ -327,7 +341,7 @@ public final class PaymentRecord {
                 || ground.gateway.agents().timeMillis() == 0) return life;
         var begun = new RecordLife(ground, arrivals, log, this::wake);
         life = begun;
-        sweep(begun, new OpenRowSweep(begun.gateway, begun.record, log, ground.keys, ground.fates));
+        sweep(begun, new OpenRowSweep(begun.gateway, begun.record, log, ground.keys, ground.fates, ground.ending));
         return begun;
     }
 

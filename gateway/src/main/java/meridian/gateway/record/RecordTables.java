@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -14,6 +15,7 @@ import meridian.client.table.TableChanges;
 import meridian.client.table.Tables;
 import meridian.gateway.letter.Ticket;
 import meridian.protocol.proof.FeedEntry;
+import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
@@ -125,6 +127,14 @@ final class RecordTables {
             if (fact != null) texts.add((RecordFact.Text) RecordFact.read(new Reader(fact), withXml));
         }
         return texts;
+    }
+
+    /// Of the earliest text that has any.
+    Optional<Bytes> xmlOf(RecordRow row) {
+        return textsOf(row, true).stream()
+                .map(RecordFact.Text::xml)
+                .filter(xml -> xml.size() > 0)
+                .findFirst();
     }
 
     void put(News news, TableChanges changes) {

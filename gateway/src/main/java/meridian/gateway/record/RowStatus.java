@@ -16,7 +16,8 @@ public enum RowStatus {
 
     static RowStatus of(RecordRow row) {
         if (row.paid() != null) return PAID;
-        if (row.rejection() != null) return REJECTED;
+        // With no code, its id has ended and its fate is that of a copy.
+        if (row.rejection() != null) return row.rejection().code().isEmpty() ? PENDING : REJECTED;
         return row.isQueued() ? QUEUED : PENDING;
     }
 

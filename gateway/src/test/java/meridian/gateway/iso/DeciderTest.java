@@ -302,7 +302,7 @@ class DeciderTest {
             payWithNoName(read(empty + UETR, "founder", "", date));
             Instruction resend = read((empty.isEmpty() ? "<InstrId/>" : "") + UETR, "founder", "", date);
             assertEquals("PDNG content_not_compared, but this id has already applied", said(resend));
-            assertEquals("RJCT id_reused", said(resend.with(FROM, new AccountId(1, 2), null)));
+            assertEquals("PDNG possible_duplicate", said(resend.with(FROM, new AccountId(1, 2), null)));
         }
     }
 
@@ -357,11 +357,14 @@ class DeciderTest {
             case Decision.Pay _, Decision.Accepted _ -> "pay";
             case Decision.Rejection rejection -> "reject " + rejection.reason();
             case Decision.Wait waiting -> waiting.why().label();
-            case Decision.Repeat(Settlement found) -> {
-                Verdict verdict = Verdict.of(found.answer());
-                yield (verdict.status() + " " + verdict.detail()).strip();
-            }
+            case Decision.Repeat(Settlement found) -> said(found);
+            case Decision.Close close -> said(close.then());
         };
+    }
+
+    private static String said(Settlement found) {
+        Verdict verdict = Verdict.of(found.answer());
+        return (verdict.status() + " " + verdict.detail()).strip();
     }
 
     private Decision decide(Instruction sent) {

@@ -17,7 +17,7 @@ class SealTest {
     @Test
     void aLongSealKeepsAll208BitsOfItsHashBesideItsNamesOrItsCode() {
         Reference paid = seal.paying(8, true, new Seal.Names(List.of(5L, 6L), true));
-        Reference refused = seal.refused("AC04");
+        Reference refused = seal.refused("AC04", List.of(5L, 6L));
         assertEquals(OptionalLong.of(5), Seal.shortNameIn(paid));
         assertEquals(Optional.of("rejected_by_payee AC04"), seal.reasonOf(refused));
 

@@ -66,7 +66,7 @@ class OperationsTest {
 
         assertEquals(sealed, cursor.operation());
         assertEquals(2, SealNames.countIn(cursor));
-        assertEquals(SealNames.idOf(5, 7), new UUID(SealNames.ID_HIGH, SealNames.idLow(cursor, 1)));
+        assertEquals(SealNames.idOf(5, 7), new UUID(SealNames.ID_HIGH, SealNames.idLow(cursor, 1, true)));
         assertThrows(IllegalArgumentException.class, () -> Reference.plain(seal.hex()));
         assertThrows(IllegalArgumentException.class, () -> Reference.of(new byte[33]));
         assertThrows(IllegalArgumentException.class, () -> Operations.pack(3, List.of(sealed)));

@@ -175,8 +175,9 @@ final class SimIndex implements GatewayStore {
                     addition.marker().height(),
                     addition.firstIndex() + i);
             rows.putIfAbsent(cursor.id(), row);
-            for (int name = outcome == Outcome.APPLIED ? SealNames.countIn(cursor) : 0; name-- > 0; )
-                rows.putIfAbsent(new UUID(SealNames.ID_HIGH, SealNames.idLow(cursor, name)), row);
+            for (int name = SealNames.countIn(cursor); name-- > 0; )
+                rows.putIfAbsent(
+                        new UUID(SealNames.ID_HIGH, SealNames.idLow(cursor, name, outcome == Outcome.APPLIED)), row);
         }
     }
 }

@@ -70,7 +70,7 @@ class SpareAnswersTest {
         UUID uetr = bank.newId();
         Instruction announcement = transaction(uetr).with(null, null, Obstacle.SETTLED_ELSEWHERE);
         bank.submit(new Operation.Transfer(uetr, new AccountId(0, 1), new AccountId(0, 2), 2));
-        var rejection = new Decision.Reject(Ids.ofAnnouncement(uetr), Hash.ZERO, Obstacle.SETTLED_ELSEWHERE);
+        var rejection = new Decision.Reject(Ids.ofAnnouncement(uetr), announcement, Obstacle.SETTLED_ELSEWHERE);
         var _ = consortium.awaitCertificate(
                 bank.submit(rejection.operation(keys.seal(Hash.ZERO), Payers.of(consortium.genesis()))));
 

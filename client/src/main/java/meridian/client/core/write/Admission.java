@@ -16,6 +16,7 @@ import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Outcome;
+import meridian.protocol.operation.SealNames;
 import org.jspecify.annotations.Nullable;
 
 /// The exactly-once rule, applied to one submission: an id that is known gets its first outcome or a conflict, and
@@ -126,21 +127,36 @@ public final class Admission {
 
     private boolean yieldsToRival() {
         List<Rival> rivals = submission.rivals();
+        boolean isOffered = false;
         while (denial == null
                 && nextRival < rivals.size()
                 && rivals.get(nextRival).position() <= position) {
             Rival rival = rivals.get(nextRival++);
-            if (rival.position() == position && isUsed(rival.id())) {
+            if (rival.position() != position) continue;
+            if (isUsed(rival.id())) {
                 submission.answer(position, Status.CONFLICT, Rival.REASON);
                 return true;
             }
+            isOffered = isOffered || waitsFor(rival.id());
         }
-        return false;
+        if (isOffered) submission.answer(position, Status.PENDING, Rival.ON_OFFER);
+        return isOffered;
+    }
+
+    /// A spare does not know this gateway's offers.
+    private boolean waitsFor(UUID rival) {
+        return submission.isFromSpare()
+                && cursor.kind() == Kind.CANCEL
+                && tenure.offered().hasBefore(null, cursor.id(), List.of(rival));
     }
 
     private boolean isUsed(UUID id) {
         long high = id.getMostSignificantBits();
         long low = id.getLeastSignificantBits();
+        return isUsed(high, low) || (SealNames.isOfAName(id) && isUsed(high, SealNames.endedLow(low)));
+    }
+
+    private boolean isUsed(long high, long low) {
         return outbox.ids().find(high, low) != OpenIds.ABSENT
                 || store.find(high, low, packed, cursor.start(), cursor.end()) != null
                 || horizon.hides(high, low);

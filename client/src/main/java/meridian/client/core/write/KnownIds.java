@@ -13,6 +13,7 @@ import meridian.client.Status;
 import meridian.client.core.port.Environment;
 import meridian.client.core.port.GatewayStore.DamagedIndexException;
 import meridian.client.core.trust.Fitness;
+import meridian.protocol.operation.SealNames;
 import meridian.protocol.proof.OperationProof;
 
 /// Looks an id up in all that a gateway holds: its outbox, its index, and the batches of its earlier lives.
@@ -29,9 +30,13 @@ public final class KnownIds {
         this.retired = retired;
     }
 
+    /// A name is known also if a payment has [ended][SealNames#ended] with it.
     public boolean knows(UUID id) {
-        Lookup found = find(id.getMostSignificantBits(), id.getLeastSignificantBits(), 0);
-        return found.answer() != null;
+        long high = id.getMostSignificantBits();
+        long low = id.getLeastSignificantBits();
+        return find(high, low, 0).answer() != null
+                || (SealNames.isOfAName(id)
+                        && find(high, SealNames.endedLow(low), 0).answer() != null);
     }
 
     /// The outcomes of those ids that were used at this height or below. Empty until the index has come so far.

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import meridian.client.Answer;
+import meridian.client.Status;
 import meridian.client.core.port.IdHash;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.SealNames;
@@ -22,14 +23,17 @@ final class OpenIds {
     static final long ABSENT = -1;
     private static final int LEAST_CAPACITY = 16;
 
-    /// The low half of a [name's][SealNames] id, and the number of a transfer that has it.
+    /// The low half of a [name's][SealNames] id, and the number of an operation that has it.
     private record Named(long low, long number) {}
 
     private final long seed;
     private final ArrayDeque<Named> namedInOrder = new ArrayDeque<>();
 
-    /// By name, the numbers of its transfers in order.
+    /// By name, the numbers of its operations in order.
     private final Map<Long, ArrayDeque<Long>> named = new HashMap<>();
+
+    /// By [ended][SealNames#ended] name, the first transfer that has left [#named] because it was declined.
+    private final Map<Long, Long> declined = new HashMap<>();
 
     /// By the number of their first id.
     private final TreeMap<Long, Parcel> parcels = new TreeMap<>();
@@ -49,7 +53,7 @@ final class OpenIds {
     }
 
     /// A handle for [#parcel] and [#slot] that is good until its parcel is forgotten, or [#ABSENT]. A name's id gives
-    /// the first transfer with that name that has applied or still can.
+    /// the first transfer with that name that has applied or still can, and its ended id one that never will.
     long find(long high, long low) {
         int hash = hash(high, low);
         for (int cell = home(hash); cells[cell] != 0; cell = after(cell)) {
@@ -57,7 +61,12 @@ final class OpenIds {
             long number = numberOf(cells[cell]);
             if (number >= floor && parcel(number).hasId(slot(number), high, low)) return number;
         }
-        return high == SealNames.ID_HIGH ? findNamed(low) : ABSENT;
+        if (high != SealNames.ID_HIGH) return ABSENT;
+        long holder = findNamed(low);
+        if (holder != ABSENT) return holder;
+        // If this is an ended name, that notes the declines.
+        var _ = findNamed(SealNames.endedLow(low));
+        return declined.isEmpty() ? ABSENT : declined.getOrDefault(low, ABSENT);
     }
 
     private long findNamed(long low) {
@@ -65,7 +74,8 @@ final class OpenIds {
         while (holders != null && !holders.isEmpty()) {
             long number = holders.getFirst();
             Answer answer = parcel(number).answerAt(slot(number));
-            if (answer.isApplied() || !answer.status().isCertified()) return number;
+            if (answer.status() != Status.DECLINED) return number;
+            declined.putIfAbsent(SealNames.endedLow(low), number);
             forget(new Named(low, number));
         }
         return ABSENT;
@@ -103,7 +113,7 @@ final class OpenIds {
         }
         if (2 * usedCells >= cells.length) rebuild();
         for (int name = SealNames.countIn(operation); name-- > 0; ) {
-            namedInOrder.add(new Named(SealNames.idLow(operation, name), next));
+            namedInOrder.add(new Named(SealNames.idLow(operation, name, true), next));
             named.computeIfAbsent(namedInOrder.getLast().low, _ -> new ArrayDeque<>(1))
                     .add(next);
         }
@@ -115,7 +125,11 @@ final class OpenIds {
     void forgetThrough(Parcel parcel) {
         floor = Math.max(floor, parcel.firstNumber() + parcel.count());
         parcels.headMap(floor).clear();
-        while (!namedInOrder.isEmpty() && namedInOrder.getFirst().number < floor) forget(namedInOrder.removeFirst());
+        while (!namedInOrder.isEmpty() && namedInOrder.getFirst().number < floor) {
+            Named first = namedInOrder.removeFirst();
+            forget(first);
+            if (!declined.isEmpty()) declined.remove(SealNames.endedLow(first.low), first.number);
+        }
     }
 
     /// Forgets the ids of this parcel and of all after it, which were never signed. Their numbers are given again.

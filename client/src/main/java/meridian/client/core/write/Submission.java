@@ -214,6 +214,10 @@ public final class Submission implements Answers {
         isGuest = true;
     }
 
+    boolean isFromSpare() {
+        return isGuest;
+    }
+
     /// A spare hears of no position before all are answered, and if it takes over it signs what it has not heard of.
     /// So a refusal must not wait for the other positions, or a later refusal of the same id could overtake it.
     void endIfSpareMustHear() {

@@ -91,6 +91,7 @@ public final class Tenure implements BankChain.Listener {
     private final WindowWatch window;
 
     private final Retired retired = new Retired();
+    private final OfferedNames offered = new OfferedNames();
 
     private Signer signer;
     private Phase phase;
@@ -128,6 +129,11 @@ public final class Tenure implements BankChain.Listener {
         window = new WindowWatch(environment.loop());
         outbox = new Outbox(environment, inbox, nodes, signer);
         phase = firstPhase();
+    }
+
+    /// Any thread may call it.
+    public OfferedNames offered() {
+        return offered;
     }
 
     public GatewayState state() {
