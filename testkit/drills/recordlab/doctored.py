@@ -65,6 +65,9 @@ def spoilings(sound: Record) -> dict[str, Callable[[], Record]]:
             answers, lambda each: each.status == "RJCT", lambda each: replace(each, status="ACSC"))),
         "RJCT is certified, and never pays": lambda: replace(sound, answers=changed(
             answers, lambda each: each.status == "ACSC", lambda each: replace(each, status="RJCT", code="AB05"))),
+        "nothing that its bank has refunded is paid, under any id": lambda: replace(sound, answers=changed(
+            answers, lambda each: each.status == "ACSC" and each.order.kind != RETURN,
+            lambda each: replace(each, status="RJCT", code="AB05", id="copy"))),
         "a rejection has its cause": lambda: replace(sound, answers=changed(
             answers, lambda each: each.code == "AM09", lambda each: replace(each, code="NOOR"))),
         "resends and requests get one final status": lambda: replace(sound, answers=changed(

@@ -140,9 +140,12 @@ class Audit:
                 paid = [row for row in self.by_id[answer.order.bank, answer.id] if fits(row, answer.order)]
                 # Other content under a used id has no operation of its own, and so no place.
                 self.hold("RJCT is certified, and never pays", (answer.place or answer.reason == "id_reused") and not paid, answer, *paid)
+                copies = [row for row in self.payments.get(answer.order.case, []) if answer.order.kind != RETURN and fits(row, answer.order)]
+                self.hold("nothing that its bank has refunded is paid, under any id", not copies, answer, *copies)
                 self.hold("a rejection has its cause", self.has_cause(answer), answer, *self.payments.get(answer.order.case, []))
             elif answer.reason in ("possible_duplicate", "content_not_compared"):
-                self.hold("a copy is held only after its like has paid", self.payments.get(answer.order.case), answer)
+                likes = [other for other in self.orders[answer.order.case] if other != answer.order and other.bank == answer.order.bank]
+                self.hold("only a copy is held", likes or self.payments.get(answer.order.case), answer)
         for answers in self.sendings.values():
             for answer in (each for each in answers if each.code in LAPSES):
                 self.hold("nothing lapses before its deadline", answer.ended + EARLY_S >= min(each.deadline for each in answers)

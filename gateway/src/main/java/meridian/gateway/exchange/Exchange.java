@@ -20,6 +20,7 @@ import meridian.gateway.courier.Notices;
 import meridian.gateway.followup.Followups;
 import meridian.gateway.inbox.Delivery;
 import meridian.gateway.inbox.Tray;
+import meridian.gateway.iso.Finality;
 import meridian.gateway.iso.Investigation;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Payment;
@@ -172,9 +173,13 @@ public final class Exchange {
     }
 
     private CompletableFuture<Optional<Settlement>> endOffer(Ticket.Ref ref) {
-        return log.textOfOwn(ref)
-                .thenCompose(text -> text.map(xml -> endLost(xml).thenApply(Optional::of))
-                        .orElse(CompletableFuture.completedFuture(Optional.empty())));
+        return endLost(log.texts().ofOffer(ref));
+    }
+
+    private CompletableFuture<Optional<Settlement>> endLost(CompletableFuture<Optional<Bytes>> text) {
+        return text.thenCompose(found -> found.map(xml -> endLost(xml).thenApply(Optional::of))
+                        .orElse(CompletableFuture.completedFuture(Optional.empty())))
+                .exceptionally(_ -> Optional.empty());
     }
 
     public CompletableFuture<QueuePage> listQueue(PaymentQueue.Query query) {
@@ -197,7 +202,25 @@ public final class Exchange {
     /// It fails as a [Gateway]'s read does.
     public CompletableFuture<Pacs002.Entry> statusOf(
             Translator translator, StatusRequest request, Duration timeout, Executor executor) {
-        return calls.of(followups.statusOf(request, translator, timeout, executor));
+        Supplier<CompletableFuture<Pacs002.Entry>> look =
+                () -> followups.statusOf(request, translator, timeout, executor);
+        return calls.of(look.get().thenCompose(status -> onceClosed(status, look)));
+    }
+
+    /// A payment that has just been cancelled need not wait for the record to take its names.
+    private CompletableFuture<Pacs002.Entry> onceClosed(
+            Pacs002.Entry status, Supplier<CompletableFuture<Pacs002.Entry>> again) {
+        UUID id = status.id();
+        if (id == null || !status.verdict().detail().equals(Finality.COPY_MAY_PAY))
+            return CompletableFuture.completedFuture(status);
+        return endLost(log.texts().under(id)).thenCompose(found -> {
+            Settlement ended = found.orElse(null);
+            if (ended == null) return CompletableFuture.completedFuture(status);
+            return ended.overtakenBy().isEmpty()
+                    ? again.get()
+                    : CompletableFuture.completedFuture(
+                            status.saying(new Finality.AsAnother().verdict(), ended.warning()));
+        });
     }
 
     /// See [meridian.gateway.iso.legacy.EarlierPayments]. This alone works under any version of the rules.

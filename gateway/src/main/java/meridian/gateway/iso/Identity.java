@@ -184,8 +184,16 @@ public record Identity(
 
     /// About how many ids [Kinship] looks under, without the cost of making them.
     public int kinToExpect() {
-        int namings = hasUetr() ? 2 : 4;
-        return namings * (QUALIFIERS_SOUGHT * daysOfCopies().size() + DAYS_OF_A_DUPLICATE);
+        return kinOfADay() * daysOfCopies().size() + namingsSought() * DAYS_OF_A_DUPLICATE;
+    }
+
+    /// Likewise for each further day.
+    public int kinOfADay() {
+        return namingsSought() * QUALIFIERS_SOUGHT;
+    }
+
+    private int namingsSought() {
+        return hasUetr() ? 2 : 4;
     }
 
     /// When a day began for its sender.

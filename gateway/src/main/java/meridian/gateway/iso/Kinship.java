@@ -101,9 +101,16 @@ public final class Kinship {
     /// Where the bank's index of ids may have it, if it was paid under version 4 of the rules or a later one.
     public List<Kin> inIndex() {
         var all = new ArrayList<Kin>();
-        if (!identity.identifiers().isEmpty()) addByName(all);
+        if (!identity.identifiers().isEmpty()) addByName(all, identity.daysOfCopies(), marksSought());
         if (own == Naming.TX_ID && !day.isEmpty()) all.add(withNoDay());
         for (UUID id : sent.variants().idsInOtherZones()) all.add(new Kin(id, false));
+        return all;
+    }
+
+    /// Where that index may have an original that had one of these dates.
+    public List<Kin> datedOn(List<String> days) {
+        var all = new ArrayList<Kin>();
+        addByName(all, days, List.of());
         return all;
     }
 
@@ -167,10 +174,8 @@ public final class Kinship {
     }
 
     @SuppressWarnings("NonApiType") // It makes room at once.
-    private void addByName(ArrayList<Kin> all) {
-        List<String> days = identity.daysOfCopies();
+    private void addByName(ArrayList<Kin> all, List<String> days, List<Mark> marks) {
         NameStem byMessage = byMessage();
-        List<Mark> marks = marksSought();
         List<Sought> ofMessage = sought(byMessage, List.of(), days, marks);
         List<Sought> ofTxId = own.hasTxId ? sought(byTxId(), debtorAtAgents(false), days, marks) : ofMessage;
         all.ensureCapacity(NAMINGS.size() / (own.hasUetr ? 2 : 1) * ofTxId.size() + days.size() + 1);

@@ -59,7 +59,8 @@ public final class Vouchers {
     private final Set<Ticket.Ref> ending = new HashSet<>();
     private boolean isLearning;
 
-    /// @param byText ends the payment of one of the bank's offers unpaid. It gives nothing if the text is lost
+    /// @param byText ends the payment of one of the bank's offers unpaid. It gives nothing if the text is lost, and
+    /// never fails
     public Vouchers(
             Gateway gateway,
             Loop loop,
@@ -115,7 +116,6 @@ public final class Vouchers {
     private CompletableFuture<Optional<Answer>> end(Ticket ticket) {
         if (!ending.add(ticket.ref())) return completedFuture(Optional.empty());
         return byText.apply(ticket.ref())
-                .exceptionally(_ -> Optional.empty())
                 .thenCompose(found -> {
                     Settlement ended = found.orElse(null);
                     if (ended != null

@@ -21,6 +21,8 @@ import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Ticket;
 import meridian.gateway.store.Fate;
 import meridian.gateway.store.Fates;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.wire.Bytes;
 
@@ -119,7 +121,12 @@ final class OpenRowSweep {
     private CompletableFuture<Void> weigh(RecordFact.Text text, Optional<Bytes> xml, Receipt used) {
         UUID id = text.subject().id();
         if (!used.operation().id().equals(id)) return DONE;
-        if (text.ticket(gateway.bank()).isOustedBy(used.operation())) return ended(text, Fates.ID_REUSED, used, true);
+        if (text.ticket(gateway.bank()).isOustedBy(used.operation())) {
+            boolean hasPaidAsMuch = used.outcome() == Outcome.APPLIED
+                    && used.operation() instanceof Operation.Transfer paid
+                    && paid.amount() == text.subject().amount();
+            return ended(text, hasPaidAsMuch ? new Finality.AsAnother().verdict() : Fates.ID_REUSED, used, true);
+        }
         Verdict ofItsId = Verdict.ofUnpaid(used, new Seal(text.seal(), "", keys.maskOf(text.seal())));
         return switch (Finality.of(used.operation(), ofItsId, false)) {
             case Finality.Paid _ -> DONE;

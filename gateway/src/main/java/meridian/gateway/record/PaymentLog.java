@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -50,21 +49,16 @@ public final class PaymentLog {
     private final long lifeMs;
     private final LongSupplier clock;
     private final long place;
-    private final Function<Ticket.Ref, CompletableFuture<Optional<Bytes>>> texts;
+    private final OwnTexts texts;
     private @Nullable NewsNumber lastNumber;
 
     /// One that reads nothing back.
     PaymentLog(@Nullable FactShelf shelf, long place, long lifeDays, LongSupplier clock) {
-        this(shelf, place, lifeDays, clock, _ -> completedFuture(Optional.empty()));
+        this(shelf, place, lifeDays, clock, OwnTexts.NONE);
     }
 
     /// @param place tells this gateway from its twins
-    PaymentLog(
-            @Nullable FactShelf shelf,
-            long place,
-            long lifeDays,
-            LongSupplier clock,
-            Function<Ticket.Ref, CompletableFuture<Optional<Bytes>>> texts) {
+    PaymentLog(@Nullable FactShelf shelf, long place, long lifeDays, LongSupplier clock, OwnTexts texts) {
         this.texts = texts;
         this.shelf = shelf;
         this.clock = clock;
@@ -86,9 +80,8 @@ public final class PaymentLog {
         putText(subject, false, 0, seal, payment.fields, payment.xml);
     }
 
-    /// The message of what any of this bank's gateways has [#offered], if that has reached this one.
-    public CompletableFuture<Optional<Bytes>> textOfOwn(Ticket.Ref ref) {
-        return texts.apply(ref);
+    public OwnTexts texts() {
+        return texts;
     }
 
     /// It waits in this bank's queue, until that time at the latest.

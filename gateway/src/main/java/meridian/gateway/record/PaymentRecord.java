@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
@@ -20,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.store.Chores;
@@ -51,9 +53,10 @@ public final class PaymentRecord {
     /// For a twin's answer, so that a search which waits for nothing else can still be complete.
     private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
 
-    /// A payee waits meanwhile to hear how its offer has ended.
+    /// A bank waits meanwhile to hear how a payment has ended.
     private static final Duration FOR_A_TEXT = Duration.ofSeconds(1);
 
+    private static final int TEXTS_OF_AN_ID = 8;
     private static final Duration SWEEPING = Duration.ofSeconds(1);
     private static final long PAUSE_AFTER_FAILURE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -108,7 +111,7 @@ public final class PaymentRecord {
         this.ground = ground;
         loop = ground.loop;
         owner = KeptRows.ownerOf(ground.gateway.genesis().hash(), ground.gateway.bank());
-        log = new PaymentLog(ground.shelf, ground.place, ground.lifeDays, loop::wallMillis, this::textOfOwn);
+        log = new PaymentLog(ground.shelf, ground.place, ground.lifeDays, loop::wallMillis, new Texts());
         opensNanos = loop.nanoTime();
         steppedNanos = opensNanos;
         ground.shelf.feed(arrivals, () -> {
@@ -207,12 +210,27 @@ public final class PaymentRecord {
                         threads);
     }
 
-    private CompletableFuture<Optional<Bytes>> textOfOwn(Ticket.Ref ref) {
-        return once((present, _) -> present.hasTakenFacts(), FOR_A_TEXT)
-                .thenApplyAsync(
-                        present -> Optional.ofNullable(present.record.rowNamed(new RowSubject.Name(true, ref)))
-                                .flatMap(stored -> present.record.xmlOf(stored.row())),
-                        loop::post);
+    private final class Texts implements OwnTexts {
+        @Override
+        public CompletableFuture<Optional<Bytes>> ofOffer(Ticket.Ref ref) {
+            return once((present, _) -> present.hasTakenFacts(), FOR_A_TEXT)
+                    .thenApplyAsync(
+                            present -> Optional.ofNullable(present.record.rowNamed(new RowSubject.Name(true, ref)))
+                                    .flatMap(stored -> present.record.xmlOf(stored.row())),
+                            loop::post);
+        }
+
+        @Override
+        public CompletableFuture<Optional<Bytes>> under(UUID id) {
+            var query = new PaymentQuery(TEXTS_OF_AN_ID, true).direction(true).identifier(id.toString());
+            return search(query, FOR_A_TEXT, loop::post)
+                    .thenApply(found -> found.payments().stream()
+                            .filter(row -> row.subject().id().equals(id))
+                            .flatMap(row -> Stream.ofNullable(row.text()))
+                            .map(RecordFact.Text::xml)
+                            .filter(xml -> xml.size() > 0)
+                            .findFirst());
+        }
     }
 
     private static boolean hasFeedThrough(long height, OutcomeReading.Reach reach) {

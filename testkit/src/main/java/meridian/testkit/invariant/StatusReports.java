@@ -3,7 +3,9 @@ package meridian.testkit.invariant;
 import static meridian.testkit.invariant.Promise.STATUS_IS_OF_WHAT_WAS_SENT;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Outcome;
@@ -21,6 +23,7 @@ public final class StatusReports {
     private final Checker checker;
     private final int bank;
     private final Map<Sent, String> finalStatuses = new HashMap<>();
+    private final Set<Sent> held = new HashSet<>();
     private final Map<UUID, Sent> settled = new HashMap<>();
 
     public StatusReports(Checker checker, int bank) {
@@ -48,8 +51,26 @@ public final class StatusReports {
                 () -> sent + " was settled at " + place + ", but the ledger has " + placement);
     }
 
+    /// Its bank has given its customer the amount back, so that cannot have been paid under its id.
+    public void refunded(Sent sent) {
+        STATUS_IS_OF_WHAT_WAS_SENT.require(
+                !checker.isWithinFaultModel() || !hasPaidAsMuch(sent),
+                () -> sent + " was refunded, and its id has paid");
+    }
+
+    /// It is left to a person, since its id is said to have paid its amount.
+    public void held(Sent sent) {
+        STATUS_IS_OF_WHAT_WAS_SENT.require(
+                !checker.isWithinFaultModel() || hasPaidAsMuch(sent), () -> sent + " is held, and its id has not paid");
+        held.add(sent);
+    }
+
+    private boolean hasPaidAsMuch(Sent sent) {
+        return sent.amount() > 0 && paid(banks.placementOf(bank, sent.id())) == sent.amount();
+    }
+
     public boolean isFinal(Sent sent) {
-        return finalStatuses.containsKey(sent) || !checker.isWithinFaultModel();
+        return finalStatuses.containsKey(sent) || held.contains(sent) || !checker.isWithinFaultModel();
     }
 
     /// For an id all of whose transactions have final statuses.

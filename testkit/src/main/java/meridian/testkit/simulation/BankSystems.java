@@ -191,6 +191,7 @@ public final class BankSystems {
 
     private long mirrorLives;
     private boolean queues;
+    private boolean hasOneTextForAnId = true;
     private PaymentLog record = PaymentLog.NONE;
     private TokenLimits limits = TokenLimits.NONE;
 
@@ -214,6 +215,7 @@ public final class BankSystems {
                         && !(limits.isAny() && operation instanceof Operation.Cancel)
                         && !OneCredit.reserves(operation)
                         && !claimsAReturn(bank, operation)
+                        && !takesNames(bank, operation)
                         && !deposits.containsValue(used.id())) continue;
                 var _ = consortium.checker().banks().submitted(bank, machine + " by offer", operation, Await.DEFAULT);
             }
@@ -227,12 +229,27 @@ public final class BankSystems {
         return returned.contains(new Offer(bank, new UUID(bytes.getLong(), bytes.getLong())));
     }
 
+    /// For an id under which a message was sent.
+    private boolean takesNames(int bank, Operation operation) {
+        if (!(operation instanceof Operation.Cancel cancel)
+                || !cancel.reference().hex().matches("11.{64,}")) return false;
+        var bytes = ByteBuffer.wrap(cancel.reference().bytes()).position(1);
+        var closed = new Offer(bank, new UUID(bytes.getLong(), bytes.getLong()));
+        return agreement.wasMade(closed) || returned.contains(closed);
+    }
+
     Restitution restitution() {
         return restitution;
     }
 
     boolean isHonest(int bank) {
         return consortium.banks().stream().anyMatch(each -> each.index() == bank);
+    }
+
+    /// From now on one id may have several texts, of which one is paid and the others are not. Its caller keeps the
+    /// books in place of the [Agreement].
+    public void letIdsHaveSeveralTexts() {
+        hasOneTextForAnId = false;
     }
 
     /// Before its first message.
@@ -520,7 +537,7 @@ public final class BankSystems {
     private void heard(SimGateway payee, Fate fate) {
         var offer = new Offer(fate.payer(), fate.id());
         heard("payee", offer, fate.verdict());
-        if (fate.verdict().isRejection())
+        if (hasOneTextForAnId && fate.verdict().isRejection())
             agreement.rejected(
                     offer,
                     payee.core().bank(),
@@ -530,7 +547,7 @@ public final class BankSystems {
     }
 
     private void heard(String who, Offer offer, Verdict verdict) {
-        if (!verdict.status().equals("PDNG")) agreement.heard(who, offer, verdict.status());
+        if (hasOneTextForAnId && !verdict.status().equals("PDNG")) agreement.heard(who, offer, verdict.status());
     }
 
     private <T> void call(SimGateway gateway, Function<Life, CompletableFuture<T>> request, Consumer<T> then) {

@@ -24,6 +24,7 @@ import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Route;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Settled;
+import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.legacy.Legacy;
 import meridian.gateway.payer.BankPayer;
@@ -97,8 +98,12 @@ record MessageDesk(World world, int bank) {
         var payers = new Payers(known.genesis(), known.roster(), view);
         var decider = new Decider(payers, bank, Rejecting.ALL, Legacy.assumed(payers, bank, null));
         if (!(decider.decide(instruction) instanceof Decision.Write write)) return;
+        var close = new Decision.Close(Settlement.underWay(write.id()), instruction, false);
         Stream.concat(
-                        Stream.of(write.operation(KEYS.seal(write.content()), decider.payers())),
+                        Stream.of(
+                                write.operation(KEYS.seal(write.content()), payers),
+                                close.operation(payers),
+                                close.asFurther().operation(payers)),
                         decider.claimOfCrowd(instruction).stream())
                 .forEach(operation -> {
                     var _ = world.checker()

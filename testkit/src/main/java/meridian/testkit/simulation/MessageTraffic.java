@@ -33,7 +33,7 @@ public final class MessageTraffic {
         NO_PAYEE
     }
 
-    private static final Pattern STATUS = Pattern.compile("<TxSts>(\\w+)<(?:.*<ClrSysRef>([^<]+))?");
+    private static final Pattern STATUS = Pattern.compile("<TxSts>(\\w+)<(?:.*<ClrSysRef>([^<]+))?.*");
     private static final Duration LONG_WAIT = Duration.ofSeconds(1);
     private static final int RECENT_IDS = 4;
 
@@ -116,6 +116,11 @@ public final class MessageTraffic {
             for (Sent transaction : transactions) {
                 if (!status.find()) throw new AssertionError("no status for " + transaction + " in " + report);
                 reports.reported(transaction, status.group(1), String.valueOf(status.group(2)));
+                if (status.group().matches("<TxSts>PDNG.*possible_duplicate.*already applied at.*"))
+                    reports.held(transaction);
+                // In another currency it is another amount.
+                if (status.group(1).equals("RJCT") && !transaction.wording().equals(Change.CURRENCY.name()))
+                    reports.refunded(transaction);
             }
         });
     }

@@ -258,7 +258,9 @@ class VerdictTest extends DoctoredRecords {
     @ParameterizedTest
     @CsvSource({
         "PLAIN, ACSC, '', 40/0, true",
-        "OTHER_DATE, RJCT, AM05, '', true",
+        "OTHER_DATE, PDNG, '', '', true",
+        "OTHER_CURRENCY, RJCT, AM05, '', true",
+        "OTHER_DATE, RJCT, AM05, '', false",
         "OTHER_DATE, RJCT, DS02, '', false",
         "OTHER_DATE, ACSC, '', 40/0, false",
         "OTHER_DATE, ACSC, '', 41/0, false",
@@ -321,7 +323,7 @@ class VerdictTest extends DoctoredRecords {
     void aTwinOnlyRepeatsWhatItGotAlone() throws IOException {
         run.payOrder(40);
         run.report(Wording.PLAIN, "ACSC", "", "40/0", Wording.OTHER_TEXT, Wording.PLAIN);
-        run.report(Wording.OTHER_TEXT, "RJCT", "AM05", "", Wording.OTHER_TEXT, Wording.PLAIN);
+        run.report(Wording.OTHER_TEXT, "PDNG", "", "", Wording.OTHER_TEXT, Wording.PLAIN);
         assertBreaks(Promise.STATUS_TRUE);
         run.report(Wording.PLAIN, "ACSC", "", "40/0", Wording.PLAIN);
         assertBreaks();

@@ -371,7 +371,9 @@ class InboxApiTest extends MessagesOverHttp {
                     () -> post(bank, "/v1/messages", said).status() == 200);
         }
 
-        assertEquals(List.of("ACSC", "ACSC", "RJCT AC03", "RJCT AM04", "ACSC", "RJCT AM05"), send("B01", sent));
+        assertEquals(
+                List.of("ACSC", "ACSC", "RJCT AC03", "RJCT AM04", "ACSC", "PDNG possible_duplicate"),
+                send("B01", sent));
         assertEquals(List.of("RJCT AM04"), outcomeAt("B02", ids.get(3)));
         assertEquals(
                 List.of("1001.00", "1002.00", "1004.00"),

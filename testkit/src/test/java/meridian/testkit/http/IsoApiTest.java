@@ -102,7 +102,7 @@ class IsoApiTest extends MessagesOverHttp {
 
         assertEquals(200, reload("").status());
         assertEquals(List.of("ACSC"), statuses(send(late).text()));
-        assertEquals(List.of("RJCT AM05"), statuses(send(named(late, "Another")).text()));
+        assertEquals(List.of("PDNG"), statuses(send(named(late, "Another")).text()));
         assertEquals(
                 200,
                 reload("bic,COBADEFF,B02\niban," + IBAN + ",B02-4\naccount,0042,B01-3\n")
@@ -122,13 +122,13 @@ class IsoApiTest extends MessagesOverHttp {
     void anotherTransactionUnderAUsedIdIsADuplicate() throws Exception {
         String invoice = transaction(randomUUID(), "B01-6", "B02-6", "10");
         String other = invoice.replace("</CdtTrfTxInf>", "<RmtInf><Ustrd>Invoice 2</Ustrd></RmtInf></CdtTrfTxInf>");
-        assertStatuses(pacs008("two", invoice, other, invoice), "ACSC", "RJCT AM05", "RJCT AM05");
-        assertStatuses(pacs008("again", named(invoice, "Another"), invoice), "RJCT AM05", "ACSC");
+        assertStatuses(pacs008("two", invoice, other, invoice), "ACSC", "PDNG", "PDNG");
+        assertStatuses(pacs008("again", named(invoice, "Another"), invoice), "PDNG", "ACSC");
         assertStatuses(pacs008("unpayable", invoice.replace("EUR", "USD")), "RJCT AM05");
 
         String january = pacs008("17", invoice.replaceAll("<UETR>.*</UETR>", ""));
         assertStatuses(january, "ACSC");
-        assertStatuses(january.replace("2027-01-05", "2026-12-05"), "RJCT AM05");
+        assertStatuses(january.replace("2027-01-05", "2026-12-05"), "PDNG");
         assertStatuses(january.replace("T09:00", "T09:05"), "ACSC");
         assertEquals("980.00", balance("B01-6"));
     }
@@ -168,7 +168,7 @@ class IsoApiTest extends MessagesOverHttp {
     }
 
     @Test
-    void anIdThatJsonPaidIsNeverSettledAndIsRejectedOnlyForOtherTerms() throws Exception {
+    void anIdThatJsonPaidIsNeverSettledAndIsRejectedOnlyForAnotherAmount() throws Exception {
         UUID id = randomUUID();
         String plain = "{\"id\":\"%s\",\"from\":\"B01-9\",\"to\":\"B02-9\",\"amount\":\"5.00\"}".formatted(id);
         ledger.awaitServing(GATEWAY);
@@ -177,7 +177,7 @@ class IsoApiTest extends MessagesOverHttp {
                 ledger.asBank("B01", "/v1/transfers?timeout_ms=60000", plain).field("status"));
 
         assertStatuses(pacs008("old", transaction(id, "B01-9", "B02-9", "5")), "PDNG");
-        assertStatuses(pacs008("old", transaction(id, "B01-9", "B02-8", "5")), "RJCT AM05");
+        assertStatuses(pacs008("old", transaction(id, "B01-9", "B02-8", "5")), "PDNG");
         assertStatuses(pacs008("old", transaction(id, "B01-9", "B02-9", "6")), "RJCT AM05");
         assertEquals("995.00", balance("B01-9"));
     }

@@ -226,11 +226,23 @@ class QueueApiTest extends FollowUpsOverHttp {
         String deadline = tag("AddtlDtTm", tag("XpryDtTm", Instant.now().plusSeconds(8)));
         assertEquals(KEPT, send("B03", notUrgent(withoutUetr(original).replace("<ChrgBr>", deadline + "<ChrgBr>"))));
 
-        String search = "/v1/payments?id=COPIED&status=RJCT";
-        awaitRecord("B03", search, "RJCT");
+        String search = "/v1/payments?id=COPIED&status=PDNG";
+        awaitRecord("B03", search, "investigate");
         assertEquals(
-                List.of("AM05", "investigate"),
-                fields(ledger.asBank("B03", search, null).json().at("/payments/0"), "code", "next"));
+                List.of("PDNG", "possible_duplicate", "investigate"),
+                fields(ledger.asBank("B03", search, null).json().at("/payments/0"), "status", "reason", "next"));
+    }
+
+    @Test
+    void norIsOneThatItsBankCancels() throws Exception {
+        UUID id = randomUUID();
+        String copy = withTxId(transaction(id, "B03-8", "B02-8", "7.00"), "CALLED-OFF");
+        assertEquals("ACSC", sendUnasked("B03", fresh(withoutUetr(copy))));
+        assertEquals(KEPT, send("B03", notUrgent(copy)));
+        assertTrue(sdkOf("B03").cancel(id));
+
+        assertEquals("PDNG possible_duplicate", send("B03", pacs028(id)));
+        awaitRecord("B03", "/v1/payments?id=" + id, "investigate");
     }
 
     @Test

@@ -31,8 +31,9 @@ class ResendsApiTest extends MessagesOverHttp {
 
         assertAlreadyApplied(first, send(pacs008("named", sent.replace(member("B01"), member("bank:B01")))));
         String enriched = sent.replace(member("B01"), "<BICFI>ZZZZDEFF</BICFI>" + member("B01"));
-        assertSimilar("RJCT AM05", first, send(pacs008("enriched", enriched)));
-        assertSimilar("RJCT AM05", first, send(pacs008("next day", sent).replace("01-05T09", "01-06T00")));
+        assertSimilar("PDNG possible_duplicate", first, send(pacs008("enriched", enriched)));
+        assertSimilar(
+                "PDNG possible_duplicate", first, send(pacs008("next day", sent).replace("01-05T09", "01-06T00")));
         assertEquals("1001.00", balance("B02-1"));
     }
 
@@ -168,7 +169,7 @@ class ResendsApiTest extends MessagesOverHttp {
     }
 
     @Test
-    void aRejectionOfAnIdThatHasPaidSaysWhere() throws Exception {
+    void otherContentUnderAnIdThatHasPaidIsToldWhere() throws Exception {
         UUID id = randomUUID();
         String sent = transaction(id, "B01-10", "B02-10", "1");
         String first = send(pacs008("M", dated(sent, "2026-01-05")));
@@ -224,7 +225,7 @@ class ResendsApiTest extends MessagesOverHttp {
     }
 
     private static void assertAlreadyApplied(String first, String report) throws Exception {
-        assertEquals(List.of("RJCT AM05"), statusesWithReasons(report));
+        assertEquals(List.of("PDNG possible_duplicate"), statusesWithReasons(report));
         assertEquals(field(first, "StsId"), field(report, "StsId"));
         String place = field(first, "ClrSysRef").getFirst();
         assertTrue(report.contains("this id has already applied at " + place + ";"), report);

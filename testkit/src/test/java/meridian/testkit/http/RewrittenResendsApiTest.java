@@ -125,7 +125,7 @@ class RewrittenResendsApiTest extends FollowUpsOverHttp {
         for (String other : List.of("", "<PmtTpInf><SvcLvl> </SvcLvl></PmtTpInf>"))
             assertEquals("ACSC", sendUnasked("B01", sent.replace("<SttlmTmIndctn/>", other)));
         String flag = tag("SplmtryData", tag("Envlp", "<Urgent/>"));
-        assertEquals("RJCT AM05", sendUnasked("B01", sent.replace("<SttlmTmIndctn/>", flag)));
+        assertEquals("PDNG possible_duplicate", sendUnasked("B01", sent.replace("<SttlmTmIndctn/>", flag)));
     }
 
     @Test
@@ -133,7 +133,7 @@ class RewrittenResendsApiTest extends FollowUpsOverHttp {
         String sent = pacs008("M", transaction(UUID.randomUUID(), "B01-3", "B02-3", "1"));
         assertEquals("ACSC", sendUnasked("B01", sent));
         assertEquals("ACSC", sendUnasked("B01", sent.replace("<ChrgBr>", "<SttlmTmIndctn/><ChrgBr>")));
-        assertEquals("RJCT AM05", sendUnasked("B01", sent.replace("SLEV", "SHAR")));
+        assertEquals("PDNG possible_duplicate", sendUnasked("B01", sent.replace("SLEV", "SHAR")));
     }
 
     @Test

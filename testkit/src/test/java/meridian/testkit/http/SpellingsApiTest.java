@@ -112,12 +112,12 @@ class SpellingsApiTest extends FollowUpsOverHttp {
     }
 
     @Test
-    void anotherPaymentUnderItsIdIsStillRejected() throws Exception {
+    void anotherAmountUnderItsIdIsRejectedAndOtherContentIsHeld() throws Exception {
         String sent = withTime("2026-01-05T10:00:00Z");
         payUnasked(sent);
         assertEquals("RJCT AM05", sendUnasked("B01", sent.replace(">1</IntrBk", ">2</IntrBk")));
-        assertEquals("RJCT AM05", sendUnasked("B01", sent.replace("B02-2", "B02-3")));
-        if (showsSameness()) assertEquals("RJCT AM05", sendUnasked("B01", sent.replace("SLEV", "SHAR")));
+        assertEquals("PDNG possible_duplicate", sendUnasked("B01", sent.replace("B02-2", "B02-3")));
+        if (showsSameness()) assertEquals("PDNG possible_duplicate", sendUnasked("B01", sent.replace("SLEV", "SHAR")));
     }
 
     @Test
@@ -126,7 +126,9 @@ class SpellingsApiTest extends FollowUpsOverHttp {
         payUnasked(sent);
         assertEquals("ACSC", sendUnasked("B01", sent.replace("+05:45", "")));
         assertEquals(
-                showsSameness() ? "RJCT AM05" : "PDNG content_not_compared, but this id has already applied",
+                showsSameness()
+                        ? "PDNG possible_duplicate"
+                        : "PDNG content_not_compared, but this id has already applied",
                 sendUnasked("B01", sent.replace("SLEV", "SHAR")));
     }
 

@@ -13,8 +13,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -238,8 +236,7 @@ class StatusRequestsApiTest extends FollowUpsOverHttp {
     }
 
     @Test
-    @KnownBug("it may be refunded")
-    void soDoesOneThatItsGatewayHasForgotten() throws Exception {
+    void oneWhoseTextIsLostIsNotRejectedForItsPayer() throws Exception {
         UUID id = randomUUID();
         String original = withBothNames(id, "T31", 31, "8").replace(">M<", ">M31<");
         ledger.awaitServing(GATEWAY);
@@ -248,9 +245,10 @@ class StatusRequestsApiTest extends FollowUpsOverHttp {
         wipeTheGateway();
         assertEquals("ACSC", sendUnasked("B03", withoutUetr(original)));
 
-        List<String> outcome = outcomeOf(ticket);
+        assertEquals("RJCT", outcomeOf(ticket).getFirst());
         assertEquals("1008.00", balance("B02-31"));
-        ExpectedFailure.promise(() -> assertEquals("AM05", outcome.get(1), "it may be refunded"));
+        assertTrue(send("B03", pacs028(id)).startsWith("PDNG"));
+        assertEquals("PDNG possible_duplicate", send("B03", original));
     }
 
     @Test
@@ -329,13 +327,10 @@ class StatusRequestsApiTest extends FollowUpsOverHttp {
     }
 
     @Test
-    void aRejectionUnderAUetrDoesNotDenyACopyThatWasPaidWithout() throws Exception {
+    void aCancelOfAUetrDoesNotDenyACopyThatWasPaidWithout() throws Exception {
         UUID id = randomUUID();
         String original = withBothNames(id, "T26", 26, "8");
-        change("freeze", "B03-26");
-        assertEquals("RJCT AC06", sendUnasked("B03", original));
-        assertEquals("RJCT AC06", send("B03", pacs028(quote(id) + byTxId("T26"))));
-        change("unfreeze", "B03-26");
+        cancel("B03", id);
         assertEquals("ACSC", sendUnasked("B03", withoutUetr(original)));
 
         assertEquals("PDNG possible_duplicate", send("B03", pacs028(quote(id) + byTxId("T26"))));

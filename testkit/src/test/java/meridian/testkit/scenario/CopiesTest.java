@@ -176,6 +176,17 @@ class CopiesTest {
         new Run(rules).retries();
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, true", "4, false", "5, true", "5, false"})
+    void noCopyOfARejectedPaymentPays(int rules, boolean isDeclined) {
+        new Run(rules).copiesOfRejections(isDeclined);
+    }
+
+    @Test
+    void ofAFlawedAndASoundCopyAtOnceOnlyOneIsFinal() {
+        new Run(5).racesWithRejections();
+    }
+
     @Test
     void aCopyOfWhatTheFourthReleasePaidIsNotPaid() {
         new Run(3).copiesOfTheFourthRelease();
@@ -224,6 +235,12 @@ class CopiesTest {
         assertTrue(run.send(copy).contains("possible_duplicate"));
         assertEquals(1, run.payeesBalance() - run.before);
         assertTrue(run.send(copy.replace("<InstrId>", "<InstrId>NOTACOPY")).contains("ACSC"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 0", "7, 0", "0, 2", "0, 31"})
+    void soIsOneThatHasChangedInAnyOtherWayToo(int datedAgo, int stampedAgo) {
+        new Run(4).changedUndatedCopiesOfTheFifthRelease(datedAgo, stampedAgo);
     }
 
     @Test
@@ -377,6 +394,60 @@ class CopiesTest {
                 var _ = send(xml(copyOf(retry.form), retry.names));
             }
             assertEquals(retries.size(), payeesBalance() - before);
+        }
+
+        void copiesOfRejections(boolean isDeclined) {
+            List<Form> originals =
+                    Stream.generate(() -> Form.any(dice)).limit(PAIRS / 2).toList();
+            if (isDeclined)
+                carryOut(new Operation.AccountChange(
+                        Kind.FREEZE, consortium.bank(0).newId(), FROM));
+            for (int number = 0; number < originals.size(); number++) {
+                String xml = xml(originals.get(number), names(number));
+                assertTrue(send(isDeclined ? xml : flawed(xml)).contains("RJCT"), xml);
+            }
+            if (isDeclined)
+                carryOut(new Operation.AccountChange(
+                        Kind.UNFREEZE, consortium.bank(0).newId(), FROM));
+            for (int number = 0; number < originals.size(); number++) {
+                Form original = originals.get(number);
+                Form copy = copyOf(original);
+                String report = send(xml(copy, names(number)));
+                assertTrue(
+                        report.matches("(?s).*(RJCT|was rejected at).*"), original + " then " + copy + ": " + report);
+            }
+            assertEquals(before, payeesBalance());
+        }
+
+        void racesWithRejections() {
+            long paid = 0;
+            for (int number = 0; number < PAIRS; number++) {
+                Form first = Form.any(dice);
+                var both = new ArrayList<>(List.of(xml(first, names(number))));
+                both.add(dice.nextInt(2), flawed(xml(copyOf(first), names(number))));
+                String reports = send(both.getFirst(), both.getLast(), true).toString();
+                assertTrue(reports.contains("ACSC") != reports.contains("RJCT"), both + ": " + reports);
+                if (reports.contains("ACSC")) paid++;
+            }
+            assertEquals(paid, payeesBalance() - before);
+        }
+
+        private static String flawed(String xml) {
+            return xml.replaceAll("<CdtrAcct>.*</CdtrAcct>", "");
+        }
+
+        /// The originals are stamped on their dates, for the same reason as [below][#undatedCopyOfTheFifthRelease].
+        void changedUndatedCopiesOfTheFifthRelease(int datedAgo, int stampedAgo) {
+            for (int number = 1; number <= PAIRS / 8; ) {
+                Form first = Form.any(dice);
+                Form copy = copyOf(first);
+                if (!first.isDated || first.isFlagged || copy.isDated) continue;
+                var names =
+                        new Names(new UUID(7, number), "T_" + number, "SPARDEFF", "M_" + number, "I_1", datedAgo, 1);
+                var _ = send(xml(List.of(new Written(first, names)), now().minus(Duration.ofDays(datedAgo))));
+                String report = send(xml(List.of(new Written(copy, names)), now().minus(Duration.ofDays(stampedAgo))));
+                assertEquals(number++, payeesBalance() - before, first + " then " + copy + ": " + report);
+            }
         }
 
         /// No register has its agent, so a copy may have nothing left but its accounts and amount.

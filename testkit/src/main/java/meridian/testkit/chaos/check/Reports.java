@@ -12,6 +12,7 @@ import meridian.protocol.operation.AccountId;
 import meridian.testkit.chaos.history.Event;
 import meridian.testkit.chaos.history.Event.Report;
 import meridian.testkit.chaos.history.Event.Wording;
+import meridian.testkit.chaos.history.Header;
 import meridian.testkit.chaos.history.Plan;
 
 /// Holds the final statuses of each payment order against each other, and against the money that it moved. It knows
@@ -21,6 +22,13 @@ final class Reports {
 
     private final Map<Order, List<Report>> reports = new HashMap<>();
     private final Map<Order, List<String>> payments = new HashMap<>();
+
+    /// Gateways of an earlier release reject other wordings of what has paid, and only a run with faults has none.
+    private final boolean keepsBooks;
+
+    Reports(Header header) {
+        keepsBooks = header.injectsFaults();
+    }
 
     void learn(Event event) {
         if (!(event instanceof Report report) || report.status().equals("PDNG")) return;
@@ -54,13 +62,15 @@ final class Reports {
         });
     }
 
-    private static String flawIn(List<Report> told, List<String> paid) {
+    private String flawIn(List<Report> told, List<String> paid) {
         List<Report> settled = told.stream().filter(Reports::isSettled).toList();
         Set<String> places = settled.stream().map(Report::place).collect(Collectors.toSet());
         if (!paid.containsAll(places)) return "ACSC without a payment";
         if (!places.containsAll(paid)) return "a payment without ACSC";
         if (paid.size() > 1) return "one id paid twice";
         if (settled.stream().anyMatch(one -> isFlawed(one.wording()))) return "ACSC for what cannot be paid";
+        boolean isRefunded = told.stream().anyMatch(one -> !isSettled(one) && one.wording() != Wording.OTHER_CURRENCY);
+        if (keepsBooks && isRefunded && !paid.isEmpty()) return "refunded and paid";
         return flawInOwners(told);
     }
 

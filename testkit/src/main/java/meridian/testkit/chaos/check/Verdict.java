@@ -30,7 +30,7 @@ public record Verdict(Set<Promise> broken, List<String> report) {
         var service = new Service(header, header.injectsFaults() || !listed.isEmpty(), sent, findings);
         if (excusesStartups) service.allowSlowRefusals();
         var listings = new Listings(header.banks().size());
-        var reports = new Reports();
+        var reports = new Reports(header);
         var nodes = new Nodes(findings);
         var fates = new MessageFates(header, findings);
         folder.readEvents(event -> {

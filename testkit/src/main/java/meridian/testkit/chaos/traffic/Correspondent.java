@@ -60,7 +60,7 @@ final class Correspondent {
         }
     }
 
-    /// Returns whether every status is final.
+    /// Returns whether every status is final, or is one that the manual leaves to a person.
     private boolean send(List<Wording> wordings, SplittableRandom dice) throws InterruptedException {
         String transactions = wordings.stream().map(this::transaction).collect(Collectors.joining());
         String id = Long.toHexString(teller.plan().header().tag()) + "-" + order;
@@ -74,7 +74,7 @@ final class Correspondent {
         for (int i = 0; i < Math.min(wordings.size(), reports.size()); i++) {
             String report = reports.get(i);
             Wording wording = wordings.get(i);
-            isFinal &= !text(report, "TxSts").equals("PDNG");
+            isFinal &= !text(report, "TxSts").equals("PDNG") || report.contains("this id has already applied at");
             teller.recorder()
                     .add(at -> new Event.Report(
                             at,
