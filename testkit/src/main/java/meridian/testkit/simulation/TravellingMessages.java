@@ -7,8 +7,10 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -49,6 +51,7 @@ public final class TravellingMessages {
     private final List<Original> originals = new ArrayList<>();
     private final Map<Original, String> places = new HashMap<>();
     private final Map<Original, String> finalStatuses = new HashMap<>();
+    private final Set<Original> refunded = new HashSet<>();
     private final Map<String, SimBank> winners = new HashMap<>();
     private @Nullable CutOver cutOver;
 
@@ -139,10 +142,10 @@ public final class TravellingMessages {
         return places.keySet().stream().mapToLong(each -> 1L << each.number).sum();
     }
 
-    /// Those that have no final status, and that the cut-over cannot hold for good.
+    /// Those that are neither rejected nor shown to be paid, and that the cut-over cannot hold for good.
     public List<String> undecided() {
         return originals.stream()
-                .filter(each -> !mayBeHeld(each) && !finalStatuses.containsKey(each))
+                .filter(each -> !mayBeHeld(each) && !finalStatuses.containsKey(each) && !places.containsKey(each))
                 .map(Original::toString)
                 .toList();
     }
@@ -161,6 +164,8 @@ public final class TravellingMessages {
                 String first = places.putIfAbsent(original, applied.group(1));
                 require(first == null || first.equals(applied.group(1)), original, "has applied twice");
             }
+            if (status.group(1).equals("RJCT")) refunded.add(original);
+            require(!refunded.contains(original) || !places.containsKey(original), original, "was refunded and paid");
             if (status.group(1).equals("PDNG") || !isSameContent) return;
             String earlier = finalStatuses.putIfAbsent(original, status.group(1));
             require(earlier == null || earlier.equals(status.group(1)), original, "was both paid and rejected");

@@ -187,8 +187,9 @@ class SharedFateSeedsTest {
                 Verdict verdict = status.verdict();
                 note(copy, verdict);
                 boolean isForAPerson = verdict.detail().matches("(possible_duplicate|content_not_compared).*");
-                boolean isQueuedBehindACopy = isCalm && verdict.detail().equals("queued") && hasEnded(copy.payment);
-                if (!verdict.status().equals("PDNG") || isForAPerson || isQueuedBehindACopy) open.remove(copy);
+                if (!verdict.status().equals("PDNG") || isForAPerson) open.remove(copy);
+                // The queue would keep it until its deadline.
+                if (isCalm && verdict.detail().startsWith("queued") && hasEnded(copy.payment)) cancel(copy);
             });
         }
 

@@ -194,9 +194,10 @@ class UnaskedLotsTest {
         UUID uetr = bank.newId();
         Instruction rejected = transaction(uetr, "M", "T", Instruction.Twins.NONE)
                 .with(new AccountId(0, 0), null, Obstacle.UNKNOWN_PAYEE_ACCOUNT);
-        assertEquals(
-                Status.CANCELLED,
-                await(pay(writer, LONG, rejected)).getFirst().answer().status());
+        // As an earlier release did, which took no names.
+        var cancel =
+                new Operation.Cancel(uetr, KEYS.seal(rejected.content()).rejecting(Obstacle.UNKNOWN_PAYEE_ACCOUNT));
+        var _ = consortium.awaitCertificate(bank.submit(cancel));
         Instruction copy = transaction(null, "N", "T", Instruction.Twins.NONE);
         assertTrue(await(pay(writer, LONG, copy)).getFirst().answer().isApplied());
         CompletableFuture<Boolean> knew = spare.core().known(uetr, LONG).thenApply(known -> known.isPresent());
@@ -205,6 +206,7 @@ class UnaskedLotsTest {
 
         assertFalse(knew.join(), "the spare has yet to learn of it");
         assertTrue(again.warning().contains("one like it has paid"), again::toString);
+        assertEquals(Obstacle.POSSIBLE_DUPLICATE.label(), again.answer().reason());
     }
 
     private Instruction fresh() {
