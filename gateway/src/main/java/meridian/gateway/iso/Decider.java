@@ -131,9 +131,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
                 || (lacksNames && others.rejected != null);
         if (restsWithACopy)
             return new Decision.Repeat(others.notedIn(isRejection(ofItsId) ? held(ofItsId.id(), sent) : ofItsId));
-        Obstacle why = whyOnlyLooks(sent);
-        // A payment that its bank has cancelled before its date is over too.
-        boolean closes = lacksNames && (isRejection(ofItsId) ? why == null : why == Obstacle.NOT_YET_DUE);
+        boolean closes = lacksNames && isRejection(ofItsId) && whyNotEnded(sent, holder) == null;
         Settlement answer = others.notedIn(ofItsId);
         return closes ? new Decision.Close(answer, sent, isAnothers) : new Decision.Repeat(answer);
     }
@@ -232,8 +230,16 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
         if (earlier.isOld(stored)
                 ? earlier.upholds(stored, identity, isSealed, whyNotPayer(identity) == null)
                 : isSealed) return judged;
-        Obstacle why = whyOnlyLooks(sent);
+        Obstacle why = whyNotEnded(sent, stored);
         return why == null ? judged : Settlement.uncertified(stored.id(), Status.INVALID, why.label());
+    }
+
+    /// No bank pays a transaction before its date, so its payer may call it off until then.
+    private @Nullable Obstacle whyNotEnded(Instruction sent, Stored holder) {
+        Obstacle why = whyOnlyLooks(sent);
+        boolean isCalledOff = holder.operation() instanceof Operation.Cancel cancel
+                && cancel.reference().isEmpty();
+        return why == Obstacle.NOT_YET_DUE && isCalledOff ? null : why;
     }
 
     /// What its kin has paid is this very transaction only if the seal shows it. Otherwise a person must look.

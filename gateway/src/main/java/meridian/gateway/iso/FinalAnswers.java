@@ -29,6 +29,7 @@ public final class FinalAnswers {
             boolean isFlagged,
             @Nullable AccountId from,
             @Nullable AccountId to,
+            int payee,
             @Nullable Obstacle obstacle) {}
 
     private final SequencedMap<Key, Settlement> payments = new LinkedHashMap<>();
@@ -88,7 +89,10 @@ public final class FinalAnswers {
         @Override
         public Settlement keep(Return sent, Settlement found) {
             Hash content = sent.transaction().content();
-            return keep(returns, new Key(keys, gateway.lineage(), sent.id(), content, false, null, null, null), found);
+            return keep(
+                    returns,
+                    new Key(keys, gateway.lineage(), sent.id(), content, false, null, null, Payers.NONE, null),
+                    found);
         }
 
         private Settlement keep(SequencedMap<Key, Settlement> answers, Key key, Settlement found) {
@@ -116,6 +120,7 @@ public final class FinalAnswers {
                     identity.isFlagged(),
                     sent.from(),
                     sent.to(),
+                    sent.payeeBank(),
                     sent.obstacle());
         }
     }

@@ -68,7 +68,7 @@ final class LedgerErrands {
                         () -> lot.terms.gateway().confirmRoster(CONFIRMING),
                         _ -> new PaymentEvent.GoOn(),
                         _ -> new PaymentEvent.NoVerdict(Obstacle.UNDER_WAY));
-            case SUBMISSION, RESUBMISSION -> submitLot(lot);
+            case SUBMISSION, RESUBMISSION, CLOSING -> submitLot(lot);
         }
     }
 
@@ -95,7 +95,7 @@ final class LedgerErrands {
                 shard.send(() -> step(each, new PaymentEvent.Failed(e)));
             }
         }
-        submit(writes, lot.terms, null, lot.endNanos, () -> {});
+        submit(writes, lot.terms, lot.terms.way().mayWait() && lot.want != Want.CLOSING, null, lot.endNanos, () -> {});
     }
 
     /// @param then runs on the shard once all have their answers
@@ -108,13 +108,19 @@ final class LedgerErrands {
             shard.send(() -> failAll(inOrder, e, then));
             return;
         }
-        submit(writes, terms, turn, terms.endNanos(), then);
+        submit(writes, terms, false, turn, terms.endNanos(), then);
     }
 
-    private void submit(PackedWrites writes, PayTerms terms, @Nullable Turn turn, long endNanos, Runnable then) {
+    private void submit(
+            PackedWrites writes,
+            PayTerms terms,
+            boolean needsFunds,
+            @Nullable Turn turn,
+            long endNanos,
+            Runnable then) {
         List<OpenPayment> payments = writes.payments;
         onShard(
-                () -> terms.way().mayWait()
+                () -> needsFunds
                         ? terms.gateway().submitIfCovered(writes.packed(), writes.rivals, terms.await(), left(endNanos))
                         : terms.gateway().submit(writes.packed(), writes.rivals, turn, terms.await(), left(endNanos)),
                 answers -> {

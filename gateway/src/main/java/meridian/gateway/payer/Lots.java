@@ -18,7 +18,9 @@ final class Lots {
         ROSTER,
         SUBMISSION,
         /// The index has its answer, which need not wait for others' certificates.
-        RESUBMISSION
+        RESUBMISSION,
+        /// It spends nothing, so any gateway may send it, also for a queued payment.
+        CLOSING
     }
 
     /// No other call's payment joins a lot that has so many.

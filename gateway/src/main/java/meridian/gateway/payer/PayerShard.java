@@ -201,7 +201,7 @@ final class PayerShard implements Shard.Worker<Runnable> {
             case PaymentState.Submitted _ -> {
                 if (payment.cohort.file == null) submit(payment);
             }
-            case PaymentState.Closing _ -> ledger.want(Want.RESUBMISSION, payment);
+            case PaymentState.Closing _ -> ledger.want(Want.CLOSING, payment);
             case PaymentState.Telling(Settlement paid) -> {
                 forget(payment);
                 offers.settled(payment, paid);

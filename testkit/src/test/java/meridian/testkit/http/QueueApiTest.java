@@ -208,7 +208,8 @@ class QueueApiTest extends FollowUpsOverHttp {
     @Test
     void aRequestForAStatusFindsWhatTheBankHasQueued() throws Exception {
         UUID id = randomUUID();
-        assertEquals(KEPT, send("B01", fresh(datedIn(2, transaction(id, "B01-7", "B03-7", "7.00")))));
+        String sent = fresh(datedIn(2, transaction(id, "B01-7", "B03-7", "7.00")));
+        assertEquals(KEPT, send("B01", sent));
 
         String otherAmount = quote(id) + tag("OrgnlTxRef", "<IntrBkSttlmAmt Ccy='EUR'>8</IntrBkSttlmAmt>");
         assertEquals(KEPT, send("B01", pacs028(id)));
@@ -217,6 +218,7 @@ class QueueApiTest extends FollowUpsOverHttp {
         assertEquals("PDNG not_settled", send("B03", pacs028(id)));
         assertTrue(sdkOf("B01").cancel(id));
         assertEquals("RJCT DS02", send("B01", pacs028(id)));
+        assertEquals("RJCT DS02", send("B01", sent));
     }
 
     @Test
