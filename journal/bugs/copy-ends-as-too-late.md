@@ -1,6 +1,6 @@
 # A copy of a paid payment ends as too late
 
-**Open.** Found by the [final record](../final-record.md), 12 times in one run of 129,000 orders, of which about 1,000 raced a copy with another id.
+Found by the [final record](../final-record.md), 12 times in one run of 129,000 orders, of which about 1,000 raced a copy with another id. An independent record met it in all nine of its runs.
 
 A payer sent one transaction with its UETR, and at about the same time without it. Both were offered. One was paid. The other ended as
 `RJCT TM01`, `not_paid_in_time`, always at a later height, and its row in the cursor said `release`. Some of those copies had been answered with
@@ -13,10 +13,12 @@ gateway that dies. A resend then finds the original, but does not know that an o
 
 [An earlier fix](ticket-took-anothers-outcome.md) noted the case of a lost gateway. The manual did not, and the cursor's `release` makes it matter more.
 
-| Cure | Why it is not done |
+**Fix.** `Vouchers` reads the offer's text from the record, and ends it as a late resend would. That finds a copy that has paid, and otherwise [takes the payment's names](../one-fate.md).
+If the text is lost too, it cancels the id alone. The payee then hears `TM01`, which is true of its offer. The payer hears no `RJCT` from such a cancel until a resend has taken the names.
+
+| Other cure | Why not |
 |---|---|
-| `Vouchers` reads the offer's text from the record, and decides as a resend would | It is the whole cure while the text survives. It changes how ids are used up, and came too late to be tested under faults for this release |
-| Every `not_paid_in_time` says `investigate` | Each lost gateway would send hundreds of plain rejections to a person, and the status would still be `TM01` |
+| Every `not_paid_in_time` says `investigate` | Each lost gateway would send hundreds of plain rejections to a person |
 | A resend that finds the original cancels its own id | A held copy could then never be paid, even once a person has found that it is another payment |
 
-**Test.** `StatusRequestsApiTest.soDoesOneThatItsGatewayHasForgotten`, which is expected to fail.
+**Tests.** `SharedFateApiTest.anAbandonedOfferWhoseCopyHasPaidEndsAsADuplicate` and `StatusRequestsApiTest.oneWhoseTextIsLostIsNotRejectedForItsPayer`.

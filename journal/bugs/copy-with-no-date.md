@@ -7,7 +7,9 @@
 **Cure.** Other dates are tried. That had been [thought to hold](empty-date-hides-the-headers.md) every sender that uses a `TxId` again. But nothing is paid before it is stamped, so only what was paid since the day before the copy's stamp counts.
 Later dates end at tomorrow or at the switch, so a fresh stamp has none. Earlier ones have no such end, and each costs two look-ups for every undated `TxId` until the switch. `NOTACOPY` is the way out.
 
-**What is left.** A payment that was dated over 31 days before its stamp, or over 366 after it, is not found. Nor is one whose copy has also lost its `TxId` or gives its agent otherwise.
+At first only the `TxId` with the copy's own agent was tried, so a copy that had also lost its `TxId` or respelled its agent paid again. Now every name is tried from 7 days before the stamp to 31 days after it. That costs an undated transaction about 80 to 170 more look-ups until the switch.
+
+**What is left.** A payment that was dated over 31 days before its stamp, or over 366 after it, is not found. Outside the nearer days, nor is one whose copy has also lost its `TxId` or gives its agent otherwise.
 
 | Way to close that | Why not |
 |---|---|
@@ -17,4 +19,4 @@ Later dates end at tomorrow or at the switch, so a fresh stamp has none. Earlier
 
 **Beside it.** A queued transaction lost a date that only its header showed, and so left its names on the day of its stamp.
 
-**Tests.** `CopiesTest.aCopyThatHasLostTheDateOfWhatTheFifthReleasePaidIsHeld`, the known bug after it, and `DeciderTest.aTransactionFromTheQueueKeepsADateThatOnlyItsHeaderShows`.
+**Tests.** `CopiesTest.aCopyThatHasLostTheDateOfWhatTheFifthReleasePaidIsHeld`, the two tests after it, and `DeciderTest.aTransactionFromTheQueueKeepsADateThatOnlyItsHeaderShows`.
