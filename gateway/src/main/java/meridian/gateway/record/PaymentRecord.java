@@ -54,7 +54,7 @@ public final class PaymentRecord {
     private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
 
     /// A bank waits meanwhile to hear how a payment has ended.
-    private static final Duration FOR_A_TEXT = Duration.ofSeconds(1);
+    private static final Duration FOR_A_TEXT = Duration.ofSeconds(3);
 
     private static final int TEXTS_OF_AN_ID = 8;
     private static final Duration SWEEPING = Duration.ofSeconds(1);
@@ -85,7 +85,7 @@ public final class PaymentRecord {
     public record Found(
             List<RecordedPayment> payments, @Nullable String next, long asOf, boolean isComplete) {}
 
-    private record Searchable(RecordSearch.Snapshot rows, long asOf, boolean isComplete) {}
+    private record Searchable(RecordSearch.Snapshot rows, SearchStart start, boolean isComplete) {}
 
     /// Waits on the loop for a condition, or else for its time.
     private record Waiter(BiPredicate<RecordLife, Boolean> isDue, long endNanos, CompletableFuture<RecordLife> done) {}
@@ -186,6 +186,7 @@ public final class PaymentRecord {
     public CompletableFuture<Found> search(PaymentQuery query, Duration patience, Executor threads) {
         long height = ground.gateway.status().height();
         long endNanos = loop.nanoTime() + patience.toNanos();
+        long startMs = loop.wallMillis();
         return log.onceSaved(query, true)
                 .thenCompose(_ -> once(
                         (present, _) -> hasFeedThrough(height, present.reach()) && !present.expectsFacts(), patience))
@@ -199,13 +200,18 @@ public final class PaymentRecord {
                                             && hasFeedThrough(height, reach)
                                             && reach.hasAllFacts()
                                             && ground.gateway.status().quorum();
-                                    return new Searchable(present.snapshot(), reach.height(), isComplete);
+                                    var start = new SearchStart(reach.height(), reach.feedMs(), startMs);
+                                    return new Searchable(present.snapshot(), start, isComplete);
                                 },
                                 loop::post))
                 .thenApplyAsync(
                         taken -> {
-                            RecordSearch.Found found = new RecordSearch(taken.rows, query).run();
-                            return new Found(found.payments(), found.next(), taken.asOf, taken.isComplete);
+                            RecordSearch.Found found = new RecordSearch(taken.rows, query).run(taken.start);
+                            return new Found(
+                                    found.payments(),
+                                    found.next(),
+                                    taken.start.height(),
+                                    taken.isComplete && found.isWhole());
                         },
                         threads);
     }
@@ -213,10 +219,19 @@ public final class PaymentRecord {
     private final class Texts implements OwnTexts {
         @Override
         public CompletableFuture<Optional<Bytes>> ofOffer(Ticket.Ref ref) {
+            return stored(ref)
+                    .thenCompose(found -> found.isPresent()
+                            ? completedFuture(found)
+                            : once((present, _) -> !present.expectsFacts(), FOR_A_TEXT)
+                                    .thenCompose(_ -> ground.shelf.mirror().catchUpWithTwins(FOR_A_TEXT))
+                                    .thenCompose(_ -> stored(ref)));
+        }
+
+        private CompletableFuture<Optional<Bytes>> stored(Ticket.Ref ref) {
             return once((present, _) -> present.hasTakenFacts(), FOR_A_TEXT)
                     .thenApplyAsync(
                             present -> Optional.ofNullable(present.record.rowNamed(new RowSubject.Name(true, ref)))
-                                    .flatMap(stored -> present.record.xmlOf(stored.row())),
+                                    .flatMap(kept -> present.record.xmlOf(kept.row())),
                             loop::post);
         }
 

@@ -36,6 +36,8 @@ public final class OfferedNames {
 
     private long opened;
 
+    /// Call it before its first offer.
+    ///
     /// @param naming gives the ids of its names
     public synchronized Entry open(UUID id, Supplier<List<UUID>> naming) {
         var entry = new Entry(id, opened++, naming);
