@@ -51,10 +51,17 @@ public final class PaymentLog {
     private final long lifeMs;
     private final LongSupplier clock;
     private final long place;
+    private final OwnTexts texts;
     private @Nullable NewsNumber lastNumber;
 
-    /// @param place tells this gateway from its twins
+    /// One that reads nothing back.
     PaymentLog(@Nullable FactShelf shelf, long place, long lifeDays, LongSupplier clock) {
+        this(shelf, place, lifeDays, clock, OwnTexts.NONE);
+    }
+
+    /// @param place tells this gateway from its twins
+    PaymentLog(@Nullable FactShelf shelf, long place, long lifeDays, LongSupplier clock, OwnTexts texts) {
+        this.texts = texts;
         this.shelf = shelf;
         this.clock = clock;
         // A payment can end on the day after its message.
@@ -73,6 +80,10 @@ public final class PaymentLog {
         if (shelf == null) return;
         var subject = new RowSubject(true, payment.payee, ticket.id(), ticket.ref(), payment.instruction.amount());
         putText(subject, seal, payment.fields, payment.xml);
+    }
+
+    public OwnTexts texts() {
+        return texts;
     }
 
     /// A payment that waits in this bank's queue, until its deadline at the latest.

@@ -208,7 +208,8 @@ class QueueApiTest extends FollowUpsOverHttp {
     @Test
     void aRequestForAStatusFindsWhatTheBankHasQueued() throws Exception {
         UUID id = randomUUID();
-        assertEquals(KEPT, send("B01", fresh(datedIn(2, transaction(id, "B01-7", "B03-7", "7.00")))));
+        String sent = fresh(datedIn(2, transaction(id, "B01-7", "B03-7", "7.00")));
+        assertEquals(KEPT, send("B01", sent));
 
         String otherAmount = quote(id) + tag("OrgnlTxRef", "<IntrBkSttlmAmt Ccy='EUR'>8</IntrBkSttlmAmt>");
         assertEquals(KEPT, send("B01", pacs028(id)));
@@ -217,6 +218,7 @@ class QueueApiTest extends FollowUpsOverHttp {
         assertEquals("PDNG not_settled", send("B03", pacs028(id)));
         assertTrue(sdkOf("B01").cancel(id));
         assertEquals("RJCT DS02", send("B01", pacs028(id)));
+        assertEquals("RJCT DS02", send("B01", sent));
     }
 
     @Test
@@ -226,11 +228,23 @@ class QueueApiTest extends FollowUpsOverHttp {
         String deadline = tag("AddtlDtTm", tag("XpryDtTm", Instant.now().plusSeconds(8)));
         assertEquals(KEPT, send("B03", notUrgent(withoutUetr(original).replace("<ChrgBr>", deadline + "<ChrgBr>"))));
 
-        String search = "/v1/payments?id=COPIED&status=RJCT";
-        awaitRecord("B03", search, "RJCT");
+        String search = "/v1/payments?id=COPIED&status=PDNG";
+        awaitRecord("B03", search, "investigate");
         assertEquals(
-                List.of("AM05", "investigate"),
-                fields(ledger.asBank("B03", search, null).json().at("/payments/0"), "code", "next"));
+                List.of("PDNG", "possible_duplicate", "investigate"),
+                fields(ledger.asBank("B03", search, null).json().at("/payments/0"), "status", "reason", "next"));
+    }
+
+    @Test
+    void norIsOneThatItsBankCancels() throws Exception {
+        UUID id = randomUUID();
+        String copy = withTxId(transaction(id, "B03-8", "B02-8", "7.00"), "CALLED-OFF");
+        assertEquals("ACSC", sendUnasked("B03", fresh(withoutUetr(copy))));
+        assertEquals(KEPT, send("B03", notUrgent(copy)));
+        assertTrue(sdkOf("B03").cancel(id));
+
+        assertEquals("PDNG possible_duplicate", send("B03", pacs028(id)));
+        awaitRecord("B03", "/v1/payments?id=" + id, "investigate");
     }
 
     @Test
