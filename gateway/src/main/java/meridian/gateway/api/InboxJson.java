@@ -1,6 +1,7 @@
 package meridian.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -83,33 +84,42 @@ final class InboxJson {
                         "deadline", Instant.ofEpochMilli(ticket.deadlineMs()).toString());
                 json.writeStringProperty("salt", salt);
                 json.writeStringProperty("ticket", ticket.toString());
-                writeXml(xml.array());
+                writeText("xml", xml.array());
+            }
+            case Delivery.Told told
+            when told.isUnread() -> {
+                writeOutcome(Delivery.Ended.ofUnread(requireNonNull(told.credit())));
+                writeText("letter", told.xml().array());
             }
             case Delivery.Told told -> writeTold(told);
-            case Delivery.Ended(Fate fate, Pacs002.Entry status) -> {
-                json.writeStringProperty("type", SystemVerdict.TYPE);
-                writePayment(fate.payer(), fate.id(), fate.ref(), fate.amount(), fate.account());
-                Verdict verdict = status.verdict();
-                json.writeStringProperty("status", verdict.status());
-                if (!verdict.code().isEmpty()) json.writeStringProperty("code", verdict.code());
-                if (!verdict.detail().isEmpty()) json.writeStringProperty("reason", verdict.detail());
-                if (fate.height() > 0) {
-                    json.writeNumberProperty("height", fate.height());
-                    json.writeNumberProperty("index", fate.index());
-                }
-                byte[] report = Pacs002.bytesOf(List.of(), Stream.of(status));
-                json.writeName("xml");
-                json.writeUTF8String(report, 0, report.length);
-            }
+            case Delivery.Ended outcome -> writeOutcome(outcome);
         }
         json.writeEndObject();
     }
 
+    private void writeOutcome(Delivery.Ended outcome) {
+        Fate fate = outcome.fate();
+        json.writeStringProperty("type", SystemVerdict.TYPE);
+        writePayment(fate.payer(), fate.id(), fate.ref(), fate.amount(), fate.account());
+        Verdict verdict = outcome.status().verdict();
+        json.writeStringProperty("status", verdict.status());
+        if (!verdict.code().isEmpty()) json.writeStringProperty("code", verdict.code());
+        if (!verdict.detail().isEmpty()) json.writeStringProperty("reason", verdict.detail());
+        if (fate.isUnasked()) json.writeBooleanProperty("unasked", true);
+        if (fate.height() > 0) {
+            json.writeNumberProperty("height", fate.height());
+            json.writeNumberProperty("index", fate.index());
+        }
+        byte[] report = Pacs002.bytesOf(List.of(), Stream.of(outcome.status()));
+        json.writeName("xml");
+        json.writeUTF8String(report, 0, report.length);
+    }
+
     /// Another bank's bytes need not be UTF-8, and must not spoil the page.
-    private void writeXml(byte[] xml) {
+    private void writeText(String name, byte[] xml) {
         CharBuffer characters = xml.length <= USUAL_CHARS ? CHARACTERS.get() : CharBuffer.allocate(xml.length);
         decoder.reset().decode(ByteBuffer.wrap(xml), characters.clear(), true);
-        json.writeName("xml");
+        json.writeName(name);
         json.writeString(characters.array(), 0, characters.position());
     }
 
@@ -128,7 +138,7 @@ final class InboxJson {
         }
         if (told.original() != null)
             json.writeStringProperty("original_id", told.original().toString());
-        writeXml(told.xml().array());
+        writeText("xml", told.xml().array());
     }
 
     private void writePayment(int payer, UUID id, Ticket.Ref ref, long amount, @Nullable AccountId account) {

@@ -1,5 +1,7 @@
 package meridian.gateway.courier;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.UUID;
@@ -75,15 +77,25 @@ public final class Courier {
     /// moment, since [#tell] keeps it pending.
     ///
     /// @param original what it returns, or null
+    /// @throws IllegalStateException if its receiver would find that the letter does not open the seal. The
+    transfer
+    ///     must then not be signed
     public void save(Decision.Accepted transfer, Seal seal, @Nullable UUID original, byte[] xml, Runnable goOn) {
         int keyId = Seal.keyIdOf(seal.reference()).orElseThrow();
         var notice = noticeOf(transfer.id(), keyId, seal.salt(), original, xml);
+        Hash content = NoticeReader.transactionIn(notice).content();
+        if (!Seal.binds(seal.reference(), requireNonNull(notice.paid()).salt().array(), content))
+            throw new IllegalStateException("the letter of " + transfer.id() + " is not what its transfer would seal");
         var caller = new CourierCaller(Goal.WRITTEN, PATIENCE_NANOS, _ -> goOn.run());
         hand(transfer.to().bank(), notice, false, caller);
     }
 
-    /// Sends the message of a transfer, if that was paid and this text opens its seal.
+    /// Sends the message of a transfer that has paid, and is the one place that says whether that message is safe.
+    /// Every way of finding a return or a pacs.009 paid must lead here. Where this text cannot be sent, since it
+    does
+    /// not open the seal or its receiver is not known, only the [ledger's word][KeptMarks#isSafe] counts.
     ///
+    /// @param bank negative if it is not known, or if a return's payment is not
     /// @param original what it returns, or null
     /// @param wasKept is run if the ledger shows that an earlier request has brought it to two disks
     /// @param isKept hears whether this one has. With neither, only the bank's system could bring back a lost
@@ -97,8 +109,8 @@ public final class Courier {
             Runnable wasKept,
             Consumer<Boolean> isKept) {
         OptionalInt keyId = keys.keyIdBehind(settled.salt(), content);
-        if (!settled.answer().isApplied() || keyId.isEmpty() || bank < 0) {
-            isKept.accept(true);
+        if (keyId.isEmpty() || bank < 0) {
+            var _ = marks.isSafe(settled).thenAccept(isKept);
             return;
         }
         var caller =

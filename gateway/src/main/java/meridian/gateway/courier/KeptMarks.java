@@ -1,5 +1,7 @@
 package meridian.gateway.courier;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -9,6 +11,8 @@ import meridian.client.Answer;
 import meridian.client.core.Gateway;
 import meridian.gateway.courier.ConsignmentState.Mark;
 import meridian.gateway.iso.BookkeepingIds;
+import meridian.gateway.iso.IdentifierCheck;
+import meridian.gateway.iso.Settlement;
 import meridian.protocol.operation.Operation;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +57,19 @@ public record KeptMarks(Gateway gateway) {
             Answer used = found.answer();
             return used != null && !used.status().isOpen();
         });
+    }
+
+    /// Whether a transfer that has paid has its mark, or has a seal which shows that no message follows it or that its
+    /// gateway set no marks. It never fails, and is false if the ledger does not say.
+    CompletableFuture<Boolean> isSafe(Settlement paid) {
+        Answer at = paid.answer();
+        return isSet(paid.id(), PATIENCE)
+                .thenCompose(isSo -> isSo
+                        ? completedFuture(true)
+                        : gateway.receiptAt(at.height(), at.index(), PATIENCE)
+                                .thenApply(receipt -> !(receipt.operation() instanceof Operation.Transfer transfer
+                                        && IdentifierCheck.announcesMessage(transfer.reference()))))
+                .exceptionally(_ -> false);
     }
 
     /// Looks once, and does nothing unless that finds the mark.

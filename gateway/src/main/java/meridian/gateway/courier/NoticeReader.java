@@ -1,8 +1,13 @@
 package meridian.gateway.courier;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.Consumer;
 import meridian.gateway.inbox.Delivery;
+import meridian.gateway.iso.IdentifierCheck;
 import meridian.gateway.iso.Investigation;
 import meridian.gateway.iso.Kind;
+import meridian.gateway.iso.Message;
 import meridian.gateway.iso.Posted;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Translator;
@@ -17,22 +22,53 @@ import org.jspecify.annotations.Nullable;
 final class NoticeReader {
     private NoticeReader() {}
 
+    /// The letter of a return or a pacs.009 that is paid is never dropped, since it may be all that says whose the
+    /// money is.
+    ///
     /// @param credit null only if it moves nothing
-    /// @throws RuntimeException unless it is what a gateway sends
-    static Delivery.Told read(int from, Ticket.Ref ref, Note.Notice notice, @Nullable Fate credit, Genesis genesis) {
-        Note.Paid paid = notice.paid();
-        Posted posted = Posted.ofLetter(notice.xml());
-        Kind kind = posted.kind();
-        if (paid == null || credit == null) {
+    /// @param onFault hears why a letter is given [unread][Delivery.Told#unread]
+    /// @throws RuntimeException unless it is what a gateway sends, or its credit waits for a message
+    static Delivery.Told read(
+            int from,
+            Ticket.Ref ref,
+            Note.Notice notice,
+            @Nullable Fate credit,
+            Genesis genesis,
+            Consumer<RuntimeException> onFault) {
+        if (notice.paid() == null || credit == null) {
+            Posted posted = Posted.ofLetter(notice.xml());
+            Kind kind = posted.kind();
             MalformedException.require(kind == Kind.RECALL || kind == Kind.RESOLUTION, "it would move money");
             return new Delivery.Told(kind, from, ref, Investigation.of(posted).xml(), null, "", null);
         }
-        MalformedException.require(
-                kind == (paid.original() == null ? Kind.BANK_TRANSFER : Kind.RETURN), "it is not paid unasked");
-        var transaction = posted.soleTransfer().transactions().getFirst();
+        try {
+            return readPaid(from, notice, credit, genesis);
+        } catch (RuntimeException e) {
+            if (!IdentifierCheck.announcesMessage(credit.seal())) throw e;
+            onFault.accept(e);
+            return Delivery.Told.unread(credit, notice.xml());
+        }
+    }
+
+    /// The transaction that a receiver finds in the letter of a transfer.
+    ///
+    /// @throws RuntimeException if it finds none, or one of another kind
+    static Message.Transaction transactionIn(Note.Notice notice) {
+        Posted posted = Posted.ofLetter(notice.xml());
+        MalformedException.require(posted.kind() == kindOf(requireNonNull(notice.paid())), "it is not paid unasked");
+        return posted.soleTransfer().transactions().getFirst();
+    }
+
+    private static Kind kindOf(Note.Paid paid) {
+        return paid.original() == null ? Kind.BANK_TRANSFER : Kind.RETURN;
+    }
+
+    private static Delivery.Told readPaid(int from, Note.Notice notice, Fate credit, Genesis genesis) {
+        Note.Paid paid = requireNonNull(notice.paid());
+        Message.Transaction transaction = transactionIn(notice);
         Seal seal = Seal.of(paid.keyId(), paid.salt().array(), transaction.content());
         long amount = Translator.amountOf(transaction, genesis);
         MalformedException.require(credit.ref().isOf(from, paid.id(), seal.reference(), amount), "another was paid");
-        return new Delivery.Told(kind, from, credit.ref(), notice.xml(), credit, seal.salt(), paid.original());
+        return new Delivery.Told(kindOf(paid), from, credit.ref(), notice.xml(), credit, seal.salt(), paid.original());
     }
 }

@@ -260,7 +260,7 @@ public final class Notices {
         Note.Notice notice = noticeOf(one);
         Fate credit = creditOf(one.item.bank(), notice, found);
         boolean lacksCredit = notice.paid() != null && credit == null;
-        boolean isTaken = taken.contains(credit == null ? one.item.ref() : credit.ref());
+        boolean isTaken = taken.contains(one.item.ref()) || (credit != null && taken.contains(credit.ref()));
         if (one.file == Arrival.File.NONE) {
             held.remove(one.item.ref());
             forChecked.charge(one.item.bank(), -one.item.weight());
@@ -298,11 +298,12 @@ public final class Notices {
             return;
         }
         if (credit != null && !credit.isSealed()) credits.shownToBeSealed(credit);
-        one.state = new State.Proving(told.ref());
+        // One that is unread must not end the letter that its credit does seal.
+        Ticket.Ref shown = told.isUnread() ? one.item.ref() : told.ref();
+        one.state = new State.Proving(shown);
         forAdmitted.charge(one.item.bank(), one.item.weight());
         held.put(one.item.ref(), one);
-        byShown.computeIfAbsent(told.ref(), _ -> LinkedHashSet.newLinkedHashSet(1))
-                .add(one);
+        byShown.computeIfAbsent(shown, _ -> LinkedHashSet.newLinkedHashSet(1)).add(one);
         save(one, notice);
         originals.check(told, proved -> shard.send(new Event.Proved(one, proved)));
     }
@@ -317,7 +318,8 @@ public final class Notices {
     private void show(Arrival one, Delivery.Told told) {
         if (!(one.state instanceof State.Proving(Ticket.Ref shown))) return;
         one.state = new State.Shown(shown);
-        if (told.credit() != null) log.told(told.credit(), told.salt(), told.xml(), told.original(), gateway.genesis());
+        if (told.credit() != null && !told.isUnread())
+            log.told(told.credit(), told.salt(), told.xml(), told.original(), gateway.genesis());
         tray.add(one.item.ref(), told, () -> acknowledged(shown));
         // A pacs.009 was counted as an offer.
         if (told.kind() == Kind.RETURN) tally.received(told.from(), Verdict.PAID);
@@ -379,6 +381,12 @@ public final class Notices {
     }
 
     private Delivery.Told toldBy(Spool.Item item, Note.Notice notice, @Nullable Fate credit) {
-        return NoticeReader.read(item.bank(), item.ref(), notice, credit, gateway.genesis());
+        return NoticeReader.read(
+                item.bank(),
+                item.ref(),
+                notice,
+                credit,
+                gateway.genesis(),
+                cause -> unreadable.reportHandedOn(item.bank(), cause));
     }
 }

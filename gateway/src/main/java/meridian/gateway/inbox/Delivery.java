@@ -7,6 +7,7 @@ import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Message.References;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Seal;
+import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Ticket;
 import meridian.gateway.store.Fate;
 import meridian.protocol.operation.AccountId;
@@ -37,7 +38,17 @@ public sealed interface Delivery {
             Bytes xml,
             @Nullable Fate credit,
             String salt,
-            @Nullable UUID original) implements Delivery {}
+            @Nullable UUID original) implements Delivery {
+        /// A letter that its credit's payer has sent, and that cannot be read or is not what the credit seals. It is
+        /// shown beside the credit's pacs.002 and never as a return or a pacs.009, so no system books from it.
+        public static Told unread(Fate credit, Bytes letter) {
+            return new Told(Kind.VERDICT, credit.payer(), credit.ref(), letter, credit, "", null);
+        }
+
+        public boolean isUnread() {
+            return kind == Kind.VERDICT;
+        }
+    }
 
     /// The final outcome of a payment.
     record Ended(Fate fate, Pacs002.Entry status) implements Delivery {
@@ -52,6 +63,15 @@ public sealed interface Delivery {
 
         /// Where the message itself is not at hand.
         public static Ended of(Fate fate) {
+            return of(fate, fate.verdict());
+        }
+
+        /// What goes with a [letter that is unread][Told#unread].
+        public static Ended ofUnread(Fate credit) {
+            return of(credit, new Verdict(credit.verdict().status(), "", "unreadable_message"));
+        }
+
+        private static Ended of(Fate fate, Verdict verdict) {
             return new Ended(
                     fate,
                     new Pacs002.Entry(
@@ -59,7 +79,7 @@ public sealed interface Delivery {
                             "",
                             "",
                             new References("", "", "", fate.id().toString()),
-                            fate.verdict(),
+                            verdict,
                             List.of(),
                             fate.ref().toString(),
                             fate.height(),

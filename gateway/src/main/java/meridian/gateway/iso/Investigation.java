@@ -1,6 +1,7 @@
 package meridian.gateway.iso;
 
 import java.util.List;
+import java.util.Objects;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,20 @@ public record Investigation(@Nullable Agent sender, Agent receiver, Bytes xml) {
     ///
     /// @throws Invalid naming the cause
     public static Investigation of(Posted posted) {
+        Element message = checkedMessageIn(posted);
+        Posted.Other sent = posted.others().getFirst();
+        String namespace = message.at("Assgnmt").getFirst().namespace();
+        Agent sender = senderIn(message);
+        Agent receiver = receiverIn(message);
+        byte[] letter = Posted.readableLetter(sent.type(), namespace, sent.kind(), message.children(), read -> {
+            Element arrived = checkedMessageIn(read);
+            return Objects.equals(senderIn(arrived), sender)
+                    && receiverIn(arrived).equals(receiver);
+        });
+        return new Investigation(sender, receiver, new Bytes(letter));
+    }
+
+    private static Element checkedMessageIn(Posted posted) {
         if (posted.others().size() != 1)
             throw new Invalid(Posted.MIXED, "send each camt.056 or camt.029 in a request of its own");
         Posted.Other sent = posted.others().getFirst();
@@ -24,12 +39,15 @@ public record Investigation(@Nullable Agent sender, Agent receiver, Bytes xml) {
         for (Element answered : message.at("CxlDtls", "TxInfAndSts")) {
             var _ = Original.referencesIn(answered);
         }
-        String namespace = message.at("Assgnmt").getFirst().namespace();
-        return new Investigation(
-                RouteTerms.agentAt(message, "Assgnmt", "Assgnr", "Agt").orElse(null),
-                RouteTerms.agentAt(message, "Assgnmt", "Assgne", "Agt")
-                        .orElseThrow(() -> missing("Assgnmt/Assgne/Agt")),
-                new Bytes(Posted.writeLetter(sent.type(), namespace, sent.kind(), message.children())));
+        return message;
+    }
+
+    private static @Nullable Agent senderIn(Element message) {
+        return RouteTerms.agentAt(message, "Assgnmt", "Assgnr", "Agt").orElse(null);
+    }
+
+    private static Agent receiverIn(Element message) {
+        return RouteTerms.agentAt(message, "Assgnmt", "Assgne", "Agt").orElseThrow(() -> missing("Assgnmt/Assgne/Agt"));
     }
 
     /// Of a recall, so that the other bank can act on it.

@@ -3,10 +3,13 @@ package meridian.gateway.iso;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import meridian.gateway.json.Invalid;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.wire.Bytes;
 
 /// A document whose messages may be of any type, each kept whole.
@@ -84,26 +87,72 @@ public record Posted(Document document, List<Element> payments, List<Other> othe
     /// For each transaction, its message in UTF-8 with it alone and with the same [Content]. Its payee's bank thus sees
     /// no other's customers.
     ///
-    /// @throws Invalid if they are too large
+    /// @throws Invalid if they are too large, or if another bank would not read a return or a pacs.009 as it was
+    sent.
+    ///     A pacs.008 needs no such check, since only its payee's signature over what it has read can pay it
     public List<byte[]> cuttings() {
         var cuttings = new ArrayList<byte[]>();
         long bytes = 0;
         for (int i = 0; i < payments.size(); i++) {
-            Kind kind = Kind.of(document.messages().get(i).version());
+            Message read = document.messages().get(i);
+            Kind kind = Kind.of(read.version());
             Element message = payments.get(i);
             List<Element> transactions = message.at(kind.transaction());
             Element header = message.at("GrpHdr").getFirst();
             List<Element> shared = transactions.size() == 1 ? List.of() : sharedBy(message);
-            for (Element transaction : transactions) {
+            // A row that repeats another has a content of its own, and the first one's letter. It is never paid.
+            var contents = new HashSet<Hash>();
+            for (int row = 0; row < transactions.size(); row++) {
                 List<Element> parts = shared.isEmpty()
                         ? message.children()
-                        : Stream.concat(shared.stream(), Stream.of(transaction)).toList();
-                cuttings.add(writeLetter(document.messages().get(i).version(), header.namespace(), kind, parts));
+                        : Stream.concat(shared.stream(), Stream.of(transactions.get(row)))
+                                .toList();
+                if (kind == Kind.PAYMENT) {
+                    cuttings.add(writeLetter(read.version(), header.namespace(), kind, parts));
+                } else {
+                    contents.add(read.transactions().get(row).content());
+                    cuttings.add(readableLetter(
+                            read.version(),
+                            header.namespace(),
+                            kind,
+                            parts,
+                            letter -> contents.contains(letter.soleTransfer()
+                                    .transactions()
+                                    .getFirst()
+                                    .content())));
+                }
                 bytes += cuttings.getLast().length;
                 if (bytes > MAX_BYTES_IN_ALL) throw Pacs008.tooMany();
             }
         }
         return cuttings;
+    }
+
+    /// A letter that has been read back as its receiver will read it. That takes its type from its `Document`, which
+    /// gets the namespace of the header if that will do, and otherwise the type's own.
+    ///
+    /// @param isAsSent is asked of one that has the right kind
+    /// @throws Invalid if it is too large, or neither reads as it was sent
+    static byte[] readableLetter(
+            String version, String ofHeader, Kind kind, List<Element> parts, Predicate<Posted> isAsSent) {
+        String ofType = version.equals(kind.type()) ? "" : XmlOutput.namespaceOf(version);
+        for (String namespace : List.of(ofHeader, ofType)) {
+            byte[] letter = writeLetter(version, namespace, kind, parts);
+            if (readsAs(letter, kind, isAsSent)) return letter;
+        }
+        throw Pacs008.malformed(
+                null,
+                "the other bank would not read this %s as it is written; put all its elements in its own namespace"
+                        .formatted(version));
+    }
+
+    private static boolean readsAs(byte[] letter, Kind kind, Predicate<Posted> isAsSent) {
+        try {
+            Posted read = ofLetter(new Bytes(letter));
+            return read.kind() == kind && isAsSent.test(read);
+        } catch (Invalid _) {
+            return false;
+        }
     }
 
     static List<Element> sharedBy(Element message) {
@@ -118,7 +167,7 @@ public record Posted(Document document, List<Element> payments, List<Other> othe
                 .toList());
     }
 
-    static byte[] writeLetter(String version, String namespace, Kind kind, List<Element> parts) {
+    private static byte[] writeLetter(String version, String namespace, Kind kind, List<Element> parts) {
         return write(
                 version, namespace, kind, parts, MAX_CUTTING_BYTES, "a transaction with its header may have 200 KiB");
     }

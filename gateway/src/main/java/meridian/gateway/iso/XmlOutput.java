@@ -21,7 +21,7 @@ final class XmlOutput {
 
     /// Opens the `Document` element of a message such as `pacs.002.001.10`.
     XmlOutput(OutputStream out, String messageType) {
-        this("urn:iso:std:iso:20022:tech:xsd:" + messageType, out);
+        this(namespaceOf(messageType), out);
     }
 
     private XmlOutput(String namespace, OutputStream out) {
@@ -33,6 +33,10 @@ final class XmlOutput {
         } catch (XMLStreamException e) {
             throw failure(e);
         }
+    }
+
+    static String namespaceOf(String messageType) {
+        return "urn:iso:std:iso:20022:tech:xsd:" + messageType;
     }
 
     static XmlOutput inNamespace(OutputStream out, String namespace) {

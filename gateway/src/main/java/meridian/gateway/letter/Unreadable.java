@@ -8,7 +8,7 @@ import meridian.client.core.Gateway;
 import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Roster;
 
-/// Logs the letters that a gateway drops because it cannot read them. Another bank has written each, so whatever goes
+/// Logs the letters that a gateway cannot read. Another bank has written each, so whatever goes
 /// wrong with one costs that letter alone, and its sender takes it for silence. It belongs to the exchange's loop.
 public final class Unreadable {
     private static final System.Logger LOG = System.getLogger(Unreadable.class.getName());
@@ -28,15 +28,25 @@ public final class Unreadable {
     }
 
     public void report(int sender, RuntimeException cause) {
+        log("has dropped", sender, cause);
+    }
+
+    /// Of the letter of a credit, which goes to the inbox all the same.
+    public void reportHandedOn(int sender, RuntimeException cause) {
+        log("hands its system", sender, cause);
+    }
+
+    private void log(String what, int sender, RuntimeException cause) {
         if (!named.add(sender)) return;
         loop.after(QUIET, () -> named.remove(sender));
         // It may quote the letter.
         String why = cause.toString().replaceAll("\\p{C}", " ");
         LOG.log(
                 Level.WARNING,
-                "%s has dropped a letter from %s that it cannot read: %s"
+                "%s %s a letter from %s that it cannot read: %s"
                         .formatted(
                                 nameOf(gateway, gateway.bank()),
+                                what,
                                 nameOf(gateway, sender),
                                 why.substring(0, Math.min(why.length(), MOST_QUOTED))));
     }

@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import meridian.client.Lineage;
 import meridian.gateway.inbox.Delivery;
 import meridian.gateway.inbox.Tray;
@@ -20,13 +19,14 @@ import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
 
 /// The outcomes that the bank's system has not acknowledged. The feed has every credit, so none need be stored: a
-/// *mark* on disk says below which place all were acknowledged, and those that memory lacks are read again. A
+/// *mark* on disk says below which place all were acknowledged, and those that memory lacks are read again. Which
+/// credits are [owed][#isOwed] follows from those two alone, and memory only decides how soon each is told. A
 /// rejection that a restart has lost is found by its ticket. It belongs to the hub.
 final class OwedOutcomes {
     private static final int MOST_HELD = 50_000;
 
-    /// No more are read again while so many of that kind wait, so that a new outcome is never behind a long
-    /// history.
+    /// No more are read again or [added behind][#addBehind] while so many of those wait, so that a new outcome is never
+    /// behind a long history, or behind a file that was paid unasked.
     private static final int MOST_RETOLD = 1_000;
 
     private static final int MOST_GAPS = 4096;
@@ -68,7 +68,6 @@ final class OwedOutcomes {
     private final CreditIndex credits;
     private final Lineage lineage;
     private final SpareRoom room;
-    private final Predicate<Fate> isTold;
     private final NavigableSet<Place> heldCredits = new TreeSet<>();
     private final ArrayDeque<Gap> gaps = new ArrayDeque<>();
     private Place firstOwed = new Place(1, 0);
@@ -82,14 +81,11 @@ final class OwedOutcomes {
     private boolean isLastGapOpen;
     private boolean isReading;
 
-    /// @param isTold whether an accepted credit that is read again is one to tell of
-    OwedOutcomes(
-            Lineage lineage, Loop loop, Tray tray, CreditIndex credits, Predicate<Fate> isTold, Budget.Share heap) {
+    OwedOutcomes(Lineage lineage, Loop loop, Tray tray, CreditIndex credits, Budget.Share heap) {
         this.lineage = lineage;
         this.loop = loop;
         this.tray = tray;
         this.credits = credits;
-        this.isTold = isTold;
         room = new SpareRoom(heap);
     }
 
@@ -121,9 +117,9 @@ final class OwedOutcomes {
         unread = new Place(height + 1, 0);
     }
 
-    /// Of a credit in the page that is being read.
+    /// Of a credit in a page that is being read, for the first time or again.
     boolean isOwed(Fate credit) {
-        return !Place.of(credit).isBefore(firstOwed);
+        return credit.isOwedCredit() && !Place.of(credit).isBefore(firstOwed);
     }
 
     /// Whether the system has left so many rejections unacknowledged that it must be shown no new offer.
@@ -141,8 +137,8 @@ final class OwedOutcomes {
         add(outcome, false);
     }
 
-    /// Of a credit that is read while the feed catches up.
-    void addOld(Delivery.Ended outcome) {
+    /// Of a credit that no offer is known to wait for, and of which there may be any number.
+    void addBehind(Delivery.Ended outcome) {
         add(outcome, true);
     }
 
@@ -191,7 +187,7 @@ final class OwedOutcomes {
     private void refill() {
         if (isReading || gaps.isEmpty() || held > MOST_HELD / 2 || retold >= MOST_RETOLD || room.isFull()) return;
         isReading = true;
-        credits.acceptedFrom(
+        credits.creditsFrom(
                 gaps.getFirst().from.height,
                 page -> loop.post(() -> {
                     isReading = false;
@@ -204,14 +200,14 @@ final class OwedOutcomes {
     private void retell(CreditPage page) {
         Gap gap = gaps.removeFirst();
         var rest = new Place(page.seen().height() + 1, 0);
-        for (CreditPage.Credit credit : page.credits()) {
-            Place place = Place.of(credit.fate());
+        for (Fate credit : page.credits()) {
+            Place place = Place.of(credit);
             if (place.isBefore(gap.from)) continue;
             if (isFull() || !place.isBefore(gap.until)) {
                 rest = place;
                 break;
             }
-            if (isTold.test(credit.fate())) hold(Delivery.Ended.of(credit.fate()), true);
+            if (isOwed(credit)) hold(Delivery.Ended.of(credit), true);
         }
         if (rest.isBefore(gap.until)) gaps.addFirst(rest.isBefore(gap.from) ? gap : new Gap(rest, gap.until));
     }

@@ -110,7 +110,7 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
         tasks = workers.stream().<List<OfferTask>>map(_ -> new ArrayList<>()).toList();
         listings = new Listings(heap);
         rooms = new OfferRooms(gateway, heap);
-        outcomes = new OwedOutcomes(gateway.lineage(), loop, tray, credits, this::standsAlone, heap);
+        outcomes = new OwedOutcomes(gateway.lineage(), loop, tray, credits, heap);
         notary = new Notary(gateway, post);
     }
 
@@ -124,8 +124,8 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
         hub.send(new PayeeEvent.Page(page));
         List<List<Fate>> shares =
                 workers.stream().<List<Fate>>map(_ -> new ArrayList<>()).toList();
-        for (CreditPage.Credit credit : page.credits())
-            shares.get(shards.indexOf(credit.fate().id())).add(credit.fate());
+        for (Fate credit : page.credits())
+            shares.get(shards.indexOf(credit.id())).add(credit);
         for (int i = 0; i < workers.size(); i++) workers.get(i).send(new OfferTask.Page(shares.get(i), page.seen()));
     }
 
@@ -244,15 +244,16 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
 
     private void read(CreditPage page) {
         outcomes.reading();
-        for (CreditPage.Credit credit : page.credits()) tell(credit.fate(), credit.wasAccepted());
+        page.credits().forEach(this::tell);
         seen = page.seen();
         outcomes.readThrough(seen.height());
         searches.values().removeIf(UnpaidSearch::isIdle);
         searches.values().forEach(UnpaidSearch::remind);
     }
 
-    /// This alone tells of a credit, so a late copy of its offer tells nothing again.
-    private void tell(Fate credit, boolean wasAccepted) {
+    /// This alone tells of a credit, so a late copy of its offer tells nothing again. An open offer adds its sender's
+    /// identifiers and brings the telling forward, but no offer ever keeps a credit from being told.
+    private void tell(Fate credit) {
         for (Listing offer : listings.openUnder(credit.id())) {
             if (!offer.terms.ticket().ref().equals(credit.ref())) continue;
             move(offer, new OfferStage.Ended(offer.stage.consent(), credit));
@@ -262,18 +263,9 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
                 outcomes.add(new Delivery.Ended(credit, offer.status()));
             return;
         }
-        if (!wasAccepted || !outcomes.isOwed(credit) || !standsAlone(credit)) return;
-        if (seen.hasCaughtUp()) outcomes.add(Delivery.Ended.of(credit));
-        else outcomes.addOld(Delivery.Ended.of(credit));
-    }
-
-    /// A credit that fits no offer is told of, since another gateway may have handed its offer out. But not if it
-    /// could be taken for the payment of its payer's open offer. No other bank can hide it.
-    private boolean standsAlone(Fate credit) {
-        return listings.openUnder(credit.id()).stream()
-                .map(offer -> offer.terms.ticket())
-                .noneMatch(ticket ->
-                        ticket.payer() == credit.payer() && !ticket.ref().equals(credit.ref()));
+        if (!outcomes.isOwed(credit)) return;
+        if (seen.hasCaughtUp() && !credit.isUnasked()) outcomes.add(Delivery.Ended.of(credit));
+        else outcomes.addBehind(Delivery.Ended.of(credit));
     }
 
     private void recall(PayeeEvent.Report report) {

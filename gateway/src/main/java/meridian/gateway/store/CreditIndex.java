@@ -51,9 +51,9 @@ public interface CreditIndex {
     /// Its message has shown that what the feed took for a plain reference is a seal.
     void shownToBeSealed(Fate credit);
 
-    /// Reads one page of the feed again, for its accepted credits that the index has, or has forgotten. Null if that
-    /// has failed.
-    void acceptedFrom(long height, Consumer<@Nullable CreditPage> then);
+    /// Reads one page of the feed again, for the credits that the index has, or has forgotten. It may leave out those
+    /// that have no seal. Null if that has failed.
+    void creditsFrom(long height, Consumer<@Nullable CreditPage> then);
 
     /// Completes on any thread, with whether it would now survive a power cut. It is refused before [Follower#begins].
     CompletableFuture<Boolean> putMark(Spool.Mark mark);

@@ -3,7 +3,4 @@ package meridian.gateway.store;
 import java.util.List;
 
 /// The credits in one page of the feed, in its order, that are the first use of their payer's id.
-public record CreditPage(List<Credit> credits, Seen seen) {
-    /// It was accepted if its reference says that this bank was asked.
-    public record Credit(Fate fate, boolean wasAccepted) {}
-}
+public record CreditPage(List<Fate> credits, Seen seen) {}

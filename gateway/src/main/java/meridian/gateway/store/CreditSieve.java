@@ -13,7 +13,6 @@ import meridian.client.table.TableChanges;
 import meridian.client.view.FeedReader;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.legacy.EarlierPayments;
-import meridian.gateway.store.CreditPage.Credit;
 import meridian.protocol.proof.FeedEntry;
 
 /// Turns entries of the feed into [CreditRows].
@@ -21,7 +20,7 @@ final class CreditSieve {
     /// Adds the rows of some entries, and gives their credits that are the first use of their payer's id.
     @FunctionalInterface
     interface Sifted {
-        List<Credit> addTo(CreditRows rows, TableChanges changes);
+        List<Fate> addTo(CreditRows rows, TableChanges changes);
     }
 
     private final Gateway gateway;
@@ -46,15 +45,17 @@ final class CreditSieve {
         return seals.of(List.of(entry), timeout).thenApply(isSealed -> {
             boolean hasSeal = isSealed.test(entry);
             OptionalLong name = nameOf(entry, hasSeal);
-            Fate paid = isCredit(entry) || name.isPresent()
-                    ? Fate.ofCredit(entry, hasSeal, !seals.mayBeShortSeal(entry))
-                    : null;
+            Fate paid = isCredit(entry) || name.isPresent() ? fateOf(entry, hasSeal) : null;
             return new FeedRecall.Recalled(
                     entry.id(), isCredit(entry) ? paid : null, name.isPresent() ? paid : null, name);
         });
     }
 
-    private static boolean isCredit(FeedEntry entry) {
+    private Fate fateOf(FeedEntry entry, boolean hasSeal) {
+        return Fate.ofCredit(entry, hasSeal, !seals.mayBeShortSeal(entry));
+    }
+
+    static boolean isCredit(FeedEntry entry) {
         return entry.payee()
                 && (entry.event() == FeedEntry.Event.TRANSFER || entry.event() == FeedEntry.Event.HOLD_POSTED);
     }
@@ -63,17 +64,17 @@ final class CreditSieve {
         return hasSeal ? Seal.shortNameIn(entry.reference()) : OptionalLong.empty();
     }
 
-    /// Gives the accepted credits among some entries, whatever came before them. It fails likewise.
-    CompletableFuture<List<Fate>> accepted(List<FeedEntry> entries) {
+    /// Gives the credits among some entries, whatever came before them. It fails likewise.
+    CompletableFuture<List<Fate>> creditsAmong(List<FeedEntry> entries) {
         return new SealCheck(gateway)
                 .of(entries, FeedReader.PAGE_TIMEOUT)
                 .thenApply(isSealed -> entries.stream()
-                        .filter(entry -> entry.payee() && Seal.isAccepted(entry.reference()) && isSealed.test(entry))
-                        .map(entry -> Fate.ofCredit(entry, true))
+                        .filter(CreditSieve::isCredit)
+                        .map(entry -> fateOf(entry, isSealed.test(entry)))
                         .toList());
     }
 
-    private List<Credit> add(
+    private List<Fate> add(
             List<FeedEntry> entries, Predicate<FeedEntry> isSealed, CreditRows rows, TableChanges changes) {
         var credits = new ArrayList<Fate>();
         for (FeedEntry entry : entries) {
@@ -83,16 +84,15 @@ final class CreditSieve {
             boolean isCredit = isCredit(entry);
             if (!isCredit && name.isEmpty() && earlierKeys.isEmpty()) continue;
 
-            Fate paid = Fate.ofCredit(entry, hasSeal, !seals.mayBeShortSeal(entry));
+            Fate paid = fateOf(entry, hasSeal);
             name.ifPresent(first -> rows.addName(first, paid, changes));
             for (UUID key : earlierKeys) rows.addName(Seal.shortName(key), paid, changes);
             if (isCredit) credits.add(paid);
         }
         boolean[] isFirst = rows.add(credits, changes, beside);
-        var firsts = new ArrayList<Credit>(credits.size());
+        var firsts = new ArrayList<Fate>(credits.size());
         for (int i = 0; i < credits.size(); i++) {
-            Fate credit = credits.get(i);
-            if (isFirst[i]) firsts.add(new Credit(credit, credit.isSealed() && Seal.isAccepted(credit.seal())));
+            if (isFirst[i]) firsts.add(credits.get(i));
         }
         return firsts;
     }

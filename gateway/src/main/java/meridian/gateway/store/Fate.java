@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.UUID;
 import meridian.gateway.iso.Original;
 import meridian.gateway.iso.Return;
+import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Ticket;
 import meridian.protocol.operation.AccountId;
@@ -110,6 +111,18 @@ public record Fate(
 
     public boolean isCredit() {
         return account != null;
+    }
+
+    /// Whether the inbox must tell of it. Nothing but its entry in the feed decides that, so the first telling and
+    /// every later one agree, at each gateway. No entry shows whether a pacs.008 that was paid unasked was also
+    /// offered, so all those count, ever since seals are long.
+    public boolean isOwedCredit() {
+        return isCredit() && isSealed && (seal.isLongSeal() || Seal.isAccepted(seal));
+    }
+
+    /// Whether it is a credit whose transfer does not say that a gateway of this bank was asked, or sent its message.
+    public boolean isUnasked() {
+        return isCredit() && !seal.isEmpty() && !Seal.isAccepted(seal);
     }
 
     boolean isCreditTo(int bank) {

@@ -26,7 +26,6 @@ import meridian.gateway.iso.Gist;
 import meridian.gateway.iso.Original;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.letter.Unreadable;
-import meridian.gateway.store.CreditPage.Credit;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.FeedEntry;
 import org.jspecify.annotations.Nullable;
@@ -145,7 +144,7 @@ public final class StoredCredits implements CreditIndex {
     }
 
     @Override
-    public void acceptedFrom(long height, Consumer<@Nullable CreditPage> then) {
+    public void creditsFrom(long height, Consumer<@Nullable CreditPage> then) {
         post(() -> {
             FeedReader.Seat own = seat;
             if (own == null || !isFollowing) {
@@ -154,14 +153,14 @@ public final class StoredCredits implements CreditIndex {
             }
             CreditFloor floor = seen.floor();
             var _ = own.pageAt(height)
-                    .thenCompose(page -> sieve.accepted(page.entries().stream()
+                    .thenCompose(page -> sieve.creditsAmong(page.entries().stream()
                                     .filter(entry -> floor.hides(entry.height()))
                                     .toList())
                             .thenApply(forgotten -> Map.entry(page, forgotten)))
                     .whenComplete((read, _) -> post(() -> then.accept(
                             read == null || !floor.equals(seen.floor())
                                     ? null
-                                    : acceptedIn(read.getKey(), read.getValue()))));
+                                    : creditsIn(read.getKey(), read.getValue()))));
         });
     }
 
@@ -279,7 +278,7 @@ public final class StoredCredits implements CreditIndex {
                 .toList();
         return sieve.sift(entries).thenApply(sifted -> () -> {
             var changes = new TableChanges();
-            List<Credit> found = sifted.addTo(rows(), changes);
+            List<Fate> found = sifted.addTo(rows(), changes);
             while (!doubted.isEmpty() && doubted.getFirst() <= page.throughHeight())
                 CreditRows.doubt(doubted.removeFirst(), false, changes);
             rows().tables().write(changes);
@@ -287,15 +286,12 @@ public final class StoredCredits implements CreditIndex {
         });
     }
 
-    private void foundAgain(Credit credit) {
+    private void foundAgain(Fate credit) {
         LOG.log(
                 Level.WARNING,
                 "the index of credits of %s had forgotten the credit %s at height %d, and has it again"
-                        .formatted(
-                                Unreadable.nameOf(gateway, gateway.bank()),
-                                credit.fate().id(),
-                                credit.fate().height()));
-        if (credit.wasAccepted()) requireNonNull(follower).creditedAfterAll(credit.fate());
+                        .formatted(Unreadable.nameOf(gateway, gateway.bank()), credit.id(), credit.height()));
+        if (credit.isOwedCredit()) requireNonNull(follower).creditedAfterAll(credit);
     }
 
     private void advance(Seen now) {
@@ -331,17 +327,22 @@ public final class StoredCredits implements CreditIndex {
         return fates.isEmpty() ? null : fates;
     }
 
-    private CreditPage acceptedIn(FeedView.Stretch page, List<Fate> forgotten) {
-        List<Fate> accepted = page.entries().stream()
+    /// Above the floor it gives the very rows that the page's first reading made.
+    private CreditPage creditsIn(FeedView.Stretch page, List<Fate> forgotten) {
+        List<FeedEntry> entries = page.entries().stream()
                 .filter(entry -> !seen.floor().hides(entry.height()))
-                .filter(entry -> entry.payee() && Seal.isAccepted(entry.reference()))
-                .map(entry -> Fate.ofCredit(entry, true))
+                .filter(entry -> CreditSieve.isCredit(entry)
+                        && Seal.keyIdOf(entry.reference()).isPresent())
                 .toList();
-        List<List<Fate>> known = rows().fatesOf(accepted.stream().map(Fate::id).toList());
-        var credits = new ArrayList<Credit>();
-        forgotten.forEach(credit -> credits.add(new Credit(credit, true)));
-        for (int i = 0; i < accepted.size(); i++) {
-            if (known.get(i).contains(accepted.get(i))) credits.add(new Credit(accepted.get(i), true));
+        List<List<Fate>> known =
+                rows().fatesOf(entries.stream().map(FeedEntry::id).toList());
+        var credits = new ArrayList<>(forgotten);
+        for (int i = 0; i < entries.size(); i++) {
+            var place =
+                    new Original.Place(entries.get(i).height(), entries.get(i).index());
+            for (Fate fate : known.get(i)) {
+                if (fate.isCredit() && fate.place().equals(place)) credits.add(fate);
+            }
         }
         long through = Math.min(page.throughHeight(), seen.height());
         return new CreditPage(credits, new Seen(through, 0, seen.restarts(), seen.hasCaughtUp(), null, seen.floor()));
@@ -373,7 +374,7 @@ public final class StoredCredits implements CreditIndex {
         public CompletableFuture<Taker> prepare(Stretch page) {
             return sieve.sift(page.entries()).thenApply(sifted -> changes -> {
                 trimmer.beforePage(rows(), page);
-                List<Credit> credits = sifted.addTo(rows(), changes);
+                List<Fate> credits = sifted.addTo(rows(), changes);
                 return () -> {
                     trimmer.afterPage(rows());
                     boolean hasCaughtUp = seen.hasCaughtUp() || page.reachesTheEnd();

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import meridian.gateway.store.Spool;
 import meridian.protocol.flow.Budget;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Reference;
+import meridian.protocol.operation.SealNames;
 import meridian.protocol.port.Loop;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +36,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LongHistoryTest {
     private static final int HEIGHTS = 600;
     private static final int CREDITS_OF_A_HEIGHT = 100;
+    private static final Reference LONG_SEAL = Reference.of(ByteBuffer.allocate(SealNames.NAMES_AT)
+            .put(Reference.MAX_BYTES, SealNames.countByte(0))
+            .array());
 
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final Loop loop = new Loop() {
@@ -57,22 +62,17 @@ class LongHistoryTest {
     };
     private final Tray tray = new Tray(loop, 1);
     private final OwedOutcomes outcomes = new OwedOutcomes(
-            new Lineage(List.of()),
-            loop,
-            tray,
-            history(),
-            _ -> true,
-            Budget.unbounded().newShare());
+            new Lineage(List.of()), loop, tray, history(), Budget.unbounded().newShare());
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNewOutcomeDoesNotWaitBehindItAndAllOfItIsTold(boolean isRestored) {
         outcomes.start(isRestored ? HEIGHTS + 1 : 1, null);
         for (int height = 1; height <= HEIGHTS && !isRestored; height++)
-            creditsAt(height).forEach(credit -> outcomes.addOld(Delivery.Ended.of(credit.fate())));
+            creditsAt(height).forEach(credit -> outcomes.addBehind(Delivery.Ended.of(credit)));
         outcomes.readThrough(HEIGHTS);
         runTasks();
-        Fate fresh = creditsAt(HEIGHTS + 1).getFirst().fate();
+        Fate fresh = creditsAt(HEIGHTS + 1).getFirst();
         outcomes.add(Delivery.Ended.of(fresh));
 
         List<Fate> told = takeAll();
@@ -86,10 +86,10 @@ class LongHistoryTest {
     void anOldCreditThatIsFoundWhileTheInboxIsFullCostsNoOtherItsOutcome() {
         outcomes.start(2, new Spool.Mark(2, 0, 0));
         for (int height = 2; height <= HEIGHTS; height++) {
-            creditsAt(height).forEach(credit -> outcomes.add(Delivery.Ended.of(credit.fate())));
+            creditsAt(height).forEach(credit -> outcomes.add(Delivery.Ended.of(credit)));
             outcomes.readThrough(height);
         }
-        outcomes.add(Delivery.Ended.of(creditsAt(1).getFirst().fate()));
+        outcomes.add(Delivery.Ended.of(creditsAt(1).getFirst()));
 
         assertEquals(
                 (HEIGHTS - 1) * CREDITS_OF_A_HEIGHT + 1,
@@ -115,7 +115,7 @@ class LongHistoryTest {
         for (Runnable task; (task = tasks.poll()) != null; ) task.run();
     }
 
-    /// It answers only [CreditIndex#acceptedFrom], with one height a page.
+    /// It answers only [CreditIndex#creditsFrom], with one height a page.
     @SuppressWarnings("unchecked")
     private static CreditIndex history() {
         return (CreditIndex) Proxy.newProxyInstance(
@@ -127,7 +127,7 @@ class LongHistoryTest {
                 });
     }
 
-    private static List<CreditPage.Credit> creditsAt(long height) {
+    private static List<Fate> creditsAt(long height) {
         return IntStream.range(0, CREDITS_OF_A_HEIGHT)
                 .mapToObj(index -> new Fate(
                         1,
@@ -140,8 +140,7 @@ class LongHistoryTest {
                         true,
                         height,
                         index,
-                        Reference.NONE))
-                .map(fate -> new CreditPage.Credit(fate, true))
+                        LONG_SEAL))
                 .toList();
     }
 }
