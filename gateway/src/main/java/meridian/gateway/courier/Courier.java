@@ -77,9 +77,8 @@ public final class Courier {
     /// moment, since [#tell] keeps it pending.
     ///
     /// @param original what it returns, or null
-    /// @throws IllegalStateException if its receiver would find that the letter does not open the seal. The
-    transfer
-    ///     must then not be signed
+    /// @throws IllegalStateException if its receiver would find that the letter does not open the seal, so that
+    ///     the transfer must not be signed
     public void save(Decision.Accepted transfer, Seal seal, @Nullable UUID original, byte[] xml, Runnable goOn) {
         int keyId = Seal.keyIdOf(seal.reference()).orElseThrow();
         var notice = noticeOf(transfer.id(), keyId, seal.salt(), original, xml);
@@ -91,9 +90,8 @@ public final class Courier {
     }
 
     /// Sends the message of a transfer that has paid, and is the one place that says whether that message is safe.
-    /// Every way of finding a return or a pacs.009 paid must lead here. Where this text cannot be sent, since it
-    does
-    /// not open the seal or its receiver is not known, only the [ledger's word][KeptMarks#isSafe] counts.
+    /// Every way of finding a return or a pacs.009 paid must lead here. If this text does not open the seal, or
+    /// its receiver is not known, it cannot be sent, and only the [ledger's word][KeptMarks#isSafe] counts.
     ///
     /// @param bank negative if it is not known, or if a return's payment is not
     /// @param original what it returns, or null

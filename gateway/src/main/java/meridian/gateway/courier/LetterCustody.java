@@ -9,9 +9,8 @@ import meridian.gateway.letter.Unreadable;
 import meridian.gateway.store.Spool;
 import meridian.gateway.store.Spool.Item;
 import meridian.gateway.store.Spool.Side;
+import meridian.gateway.store.StoredNotices;
 import meridian.protocol.port.Loop;
-import meridian.protocol.wire.MalformedException;
-import meridian.protocol.wire.Reader;
 import org.jspecify.annotations.Nullable;
 
 /// The rules by which sender and receiver alike keep a message in their [Spool].
@@ -46,15 +45,9 @@ final class LetterCustody {
 
     /// The message that these stored bytes are. Null, and logged, unless they have the item's hash.
     Note.@Nullable Notice check(Item item, byte[] stored) {
-        int sender = item.side() == Side.FROM ? item.bank() : gateway.bank();
-        try {
-            if (Reader.decode(stored, Note.VARIANTS::read) instanceof Note.Notice notice
-                    && notice.ref(sender).equals(item.ref())) return notice;
-        } catch (MalformedException _) {
-            // That is damage too.
-        }
-        log(Level.ERROR, item, "is damaged on this disk, so it takes another copy or a resend");
-        return null;
+        Note.Notice notice = new StoredNotices(gateway.bank()).read(item, stored);
+        if (notice == null) log(Level.ERROR, item, "is damaged on this disk, so it takes another copy or a resend");
+        return notice;
     }
 
     /// The time of a message is over if it was made before this, by the ledger's clock and by this gateway's, whose

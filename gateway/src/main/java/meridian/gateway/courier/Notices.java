@@ -220,7 +220,9 @@ public final class Notices {
         if (stored == null) {
             retry(one, LONG_PAUSE);
         } else if (notice == null) {
-            drop(one);
+            // Only this copy ends. One in a backup comes back.
+            forget(one);
+            spool.discard(one.item);
         } else {
             one.state = new State.Checking(notice);
             toCheck.add(one);
@@ -233,10 +235,14 @@ public final class Notices {
     }
 
     private void drop(Arrival one) {
+        forget(one);
+        spool.remove(one.item);
+    }
+
+    private void forget(Arrival one) {
         one.state = new State.Ended();
         left.remove(one.item);
         earlier.remove(one.item.ref());
-        spool.remove(one.item);
     }
 
     private void checkAll() {

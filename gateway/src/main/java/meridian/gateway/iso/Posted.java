@@ -87,9 +87,8 @@ public record Posted(Document document, List<Element> payments, List<Other> othe
     /// For each transaction, its message in UTF-8 with it alone and with the same [Content]. Its payee's bank thus sees
     /// no other's customers.
     ///
-    /// @throws Invalid if they are too large, or if another bank would not read a return or a pacs.009 as it was
-    sent.
-    ///     A pacs.008 needs no such check, since only its payee's signature over what it has read can pay it
+    /// @throws Invalid if they are too large, or if another bank would misread a return or a pacs.009. A pacs.008
+    ///     needs no such check, since only its payee's signature over what it has read can pay it
     public List<byte[]> cuttings() {
         var cuttings = new ArrayList<byte[]>();
         long bytes = 0;

@@ -31,7 +31,9 @@ class SafeLettersApiTest extends FollowUpsOverHttp {
     private void awaitStatus(String status, String bank, String xml) throws Exception {
         ledger.awaitServing(GATEWAY);
         SmallLedger.await(status, () -> {
-            return ledger.asBank(bank, "/v1/messages?timeout_ms=500", xml).text().contains(status);
+            return ledger.asBank(bank, "/v1/messages?timeout_ms=500", xml)
+                    .text()
+                    .contains(status);
         });
     }
 
@@ -80,16 +82,23 @@ class SafeLettersApiTest extends FollowUpsOverHttp {
         String odd = pacs004("M", part("R", payment, "4")).replace("<GrpHdr>", "<GrpHdr" + OF_A_STATUS);
         awaitStatus("message_not_saved", "B02", odd);
 
-        assertEquals(List.of("4.00", payment.toString()), fields(next("B03", "pacs.004", payment), "amount", "original_id"));
+        assertEquals(
+                List.of("4.00", payment.toString()), fields(next("B03", "pacs.004", payment), "amount", "original_id"));
     }
 
     @Test
     void soDoesARecall() throws Exception {
         UUID name = randomUUID();
-        String odd = camt056("B03", "B01").replace("<Assgnmt>", "<Assgnmt" + OF_A_STATUS).replace(">T<", ">" + name.toString().substring(1) + "<");
+        String odd = camt056("B03", "B01")
+                .replace("<Assgnmt>", "<Assgnmt" + OF_A_STATUS)
+                .replace(">T<", ">" + name.toString().substring(1) + "<");
         assertEquals(202, post("B03", "/v1/messages", odd).status());
 
-        assertEquals("B03", next("B01", "camt.056", name.toString().substring(1)).path("from").asString());
+        assertEquals(
+                "B03",
+                next("B01", "camt.056", name.toString().substring(1))
+                        .path("from")
+                        .asString());
     }
 
     @ParameterizedTest
@@ -105,7 +114,11 @@ class SafeLettersApiTest extends FollowUpsOverHttp {
         }
 
         var seen = new StringBuilder();
-        SmallLedger.await("its credit", () -> seen.append(ledger.asBank("B02", "/v1/inbox", null).text()).indexOf(unasked.toString()) >= 0);
+        SmallLedger.await(
+                "its credit",
+                () -> seen.append(ledger.asBank("B02", "/v1/inbox", null).text())
+                                .indexOf(unasked.toString())
+                        >= 0);
         assertEquals(-1, seen.indexOf(plain.toString()));
         assertTrue(next("B02", "pacs.002", unasked).path("unasked").asBoolean());
     }

@@ -135,7 +135,13 @@ class EveryCreditTest {
         var payments = new ArrayList<Payment>();
         for (int i = 0; i < BACKLOG; i++)
             payments.add(payer.submit(new Operation.Transfer(
-                    payer.newId(), new AccountId(0, 0), new AccountId(PAYEE, 20), 1, Operation.NO_DEADLINE, seal, false)));
+                    payer.newId(),
+                    new AccountId(0, 0),
+                    new AccountId(PAYEE, 20),
+                    1,
+                    Operation.NO_DEADLINE,
+                    seal,
+                    false)));
         consortium.within(Correspondents.LONG).awaitAnswers(payments);
     }
 
@@ -156,7 +162,11 @@ class EveryCreditTest {
         for (long next = 0; amounts.size() <= BACKLOG; ) {
             long ack = next;
             Tray.Page page = banks.await(then -> banks.systems.poll(banks.payee, ack, ofSeconds(5), then));
-            assertTrue(amounts.addAll(page.messages().stream().map(each -> ((Delivery.Ended) each).fate().amount()).toList()), "only " + amounts.size() + " came");
+            assertTrue(
+                    amounts.addAll(page.messages().stream()
+                            .map(each -> ((Delivery.Ended) each).fate().amount())
+                            .toList()),
+                    "only " + amounts.size() + " came");
             next = page.ack();
         }
         assertTrue(amounts.subList(0, 1100).contains(AMOUNT), "it came after " + amounts.indexOf(AMOUNT));

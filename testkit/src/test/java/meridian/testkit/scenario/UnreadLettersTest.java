@@ -8,10 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
 import java.util.UUID;
+import meridian.client.post.Post;
 import meridian.gateway.inbox.Delivery;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.letter.Note;
-import meridian.client.post.Post;
 import meridian.protocol.port.Loop;
 import meridian.protocol.wire.Bytes;
 import meridian.testkit.invariant.Agreement.Offer;
@@ -35,7 +35,8 @@ class UnreadLettersTest {
         post.start();
         var paid = new Note.Paid(transfer, 0, new Bytes(new byte[Seal.SALT_BYTES]), null);
         loop.post(() -> {
-            var _ = requireNonNull(post.send(PAYEE, Note.encode(new Note.Notice(paid, new Bytes(xml.getBytes(UTF_8))))));
+            var _ = requireNonNull(
+                    post.send(PAYEE, Note.encode(new Note.Notice(paid, new Bytes(xml.getBytes(UTF_8))))));
         });
         consortium.runFor(ofSeconds(3));
         writer.kill();
