@@ -14,6 +14,7 @@ import meridian.client.post.Post;
 import meridian.gateway.courier.CourierCaller.Goal;
 import meridian.gateway.courier.CourierCaller.Standing;
 import meridian.gateway.iso.Decision;
+import meridian.gateway.iso.Posted;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Settlement;
@@ -107,6 +108,7 @@ public final class Courier {
             Runnable wasKept,
             Consumer<Boolean> isKept) {
         OptionalInt keyId = keys.keyIdBehind(settled.salt(), content);
+        if (keyId.isEmpty()) keyId = keyIdInOtherVersions(settled.salt(), xml);
         if (keyId.isEmpty() || bank < 0) {
             var _ = marks.isSafe(settled).thenAccept(isKept);
             return;
@@ -115,6 +117,13 @@ public final class Courier {
                 new CourierCaller(Goal.SAFE, Consignment.KEEPING_NANOS, standing -> isKept.accept(standing.isFinal()));
         hand(bank, noticeOf(settled.id(), keyId.getAsInt(), settled.salt(), original, xml), true, caller);
         if (settled.answer().replayed()) marks.whenSet(settled.id(), wasKept);
+    }
+
+    private OptionalInt keyIdInOtherVersions(String salt, byte[] xml) {
+        var sent = Posted.ofLetter(new Bytes(xml)).soleTransfer().transactions().getFirst();
+        return NoticeReader.contentsOf(sent)
+                .flatMapToInt(content -> keys.keyIdBehind(salt, content).stream())
+                .findFirst();
     }
 
     /// Completes once the other bank's system has acknowledged it, or after a moment. It fails with an

@@ -3,6 +3,7 @@ package meridian.gateway.courier;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import meridian.gateway.inbox.Delivery;
 import meridian.gateway.iso.IdentifierCheck;
 import meridian.gateway.iso.Investigation;
@@ -14,6 +15,7 @@ import meridian.gateway.iso.Translator;
 import meridian.gateway.letter.Note;
 import meridian.gateway.letter.Ticket;
 import meridian.gateway.store.Fate;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,12 @@ final class NoticeReader {
         return posted.soleTransfer().transactions().getFirst();
     }
 
+    /// Under which a seal may bind it. A resend in another version of the schema must be able to stand in for a
+    /// message that is lost.
+    static Stream<Hash> contentsOf(Message.Transaction transaction) {
+        return Stream.concat(Stream.of(transaction.content()), transaction.variants().contents().stream());
+    }
+
     private static Kind kindOf(Note.Paid paid) {
         return paid.original() == null ? Kind.BANK_TRANSFER : Kind.RETURN;
     }
@@ -66,9 +74,12 @@ final class NoticeReader {
     private static Delivery.Told readPaid(int from, Note.Notice notice, Fate credit, Genesis genesis) {
         Note.Paid paid = requireNonNull(notice.paid());
         Message.Transaction transaction = transactionIn(notice);
-        Seal seal = Seal.of(paid.keyId(), paid.salt().array(), transaction.content());
         long amount = Translator.amountOf(transaction, genesis);
-        MalformedException.require(credit.ref().isOf(from, paid.id(), seal.reference(), amount), "another was paid");
+        Seal seal = contentsOf(transaction)
+                .map(content -> Seal.of(paid.keyId(), paid.salt().array(), content))
+                .filter(each -> credit.ref().isOf(from, paid.id(), each.reference(), amount))
+                .findFirst()
+                .orElseThrow(() -> new MalformedException("another was paid"));
         return new Delivery.Told(kindOf(paid), from, credit.ref(), notice.xml(), credit, seal.salt(), paid.original());
     }
 }

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.client.Answer;
 import meridian.client.core.Gateway;
-import meridian.gateway.iso.Posted;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.letter.Note;
 import meridian.gateway.letter.Ticket;
@@ -60,12 +59,10 @@ record TransferCheck(Gateway gateway, Loop loop) {
     }
 
     private boolean seals(Operation made, Note.Notice notice, int receiver) {
-        var sent = Posted.ofLetter(notice.xml()).soleTransfer().transactions().getFirst();
+        byte[] salt = requireNonNull(notice.paid()).salt().array();
         return made instanceof Operation.Transfer transfer
                 && transfer.to().bank() == receiver
-                && Seal.binds(
-                        transfer.reference(),
-                        requireNonNull(notice.paid()).salt().array(),
-                        sent.content());
+                && NoticeReader.contentsOf(NoticeReader.transactionIn(notice))
+                        .anyMatch(content -> Seal.binds(transfer.reference(), salt, content));
     }
 }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.UUID;
 import meridian.gateway.store.SandboxFile;
+import meridian.transport.process.DurableFiles;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,7 +65,34 @@ class SafeLettersApiTest extends FollowUpsOverHttp {
     }
 
     @Test
-    void soIsATransferBetweenBanks() throws Exception {
+    void andSuchAResendStandsInForAMessageThatIsLost() throws Exception {
+        UUID payment = pay(randomUUID(), "B03-7", "B02-7", "5");
+        awaitStatus("message_not_saved", "B02", returnOf(payment, "02", "Pty"));
+        ledger.stop(GATEWAY);
+        DurableFiles.deleteTree(directory.resolveSibling("gateway-backups"));
+        DurableFiles.deleteTree(directory.resolveSibling(GATEWAY));
+        ledger.start(GATEWAY);
+
+        awaitStatus("message_not_saved", "B02", returnOf(payment, "09", "Agt"));
+
+        assertTrue(next("B03", "pacs.004", payment).path("xml").asString().contains("pacs.004.001.09"));
+    }
+
+    /// Nothing shows that such a text is the one that was sealed, so it cannot be sent.
+    @Test
+    void aRespelledResendIsFinalOnlyOnceTheFirstTextIsSafe() throws Exception {
+        UUID payment = pay(randomUUID(), "B03-8", "B02-8", "5");
+        String first = pacs004("M", part("R", payment, "4"));
+        String respelled = pacs004("M", part("R", payment, "4", "<RtrRsnInf/>"));
+        awaitStatus("message_not_saved", "B02", first);
+
+        assertEquals(NOT_SAVED, send("B02", respelled));
+
+        acknowledgeUntilFinal("B03", "B02", respelled);
+    }
+
+    @Test
+    void aTransferBetweenBanksInAnotherVersionIsFinalOnlyOnceItsMessageIsSafe() throws Exception {
         String first = pacs009(randomUUID(), "B03-2")
                 .replace("</IntrBkSttlmAmt>", "</IntrBkSttlmAmt>" + agent("PrvsInstgAgt", "B01"))
                 .replaceFirst("pacs.009.001.\\d+", "pacs.009.001.02");
