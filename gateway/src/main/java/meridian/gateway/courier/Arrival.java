@@ -35,6 +35,8 @@ final class Arrival {
     final Spool.Item item;
     State state;
     File file;
+    boolean movesMoney;
+    boolean isOverdue;
 
     /// The line that it last came by, until that has been told that it is in the inbox.
     @Nullable

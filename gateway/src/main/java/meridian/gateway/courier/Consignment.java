@@ -61,6 +61,7 @@ final class Consignment {
     private final List<CourierCaller> callers = new ArrayList<>();
     private ConsignmentState state;
     private long madeMs;
+    private boolean isOverdue;
     private Reach reach = Reach.NOT_REACHED;
 
     /// Its present round of repeats. Null until its turn has come.
@@ -181,8 +182,12 @@ final class Consignment {
 
     private void repeat(ConsignmentEvent.Repeat present, Moment now) {
         if (!(state instanceof Taken) && madeMs < now.runOutBeforeMs) {
-            end(End.RUN_OUT);
-            return;
+            if (!movesMoney()) {
+                end(End.RUN_OUT);
+                return;
+            }
+            if (!isOverdue) out.accept(new ConsignmentEffect.ReportOverdue());
+            isOverdue = true;
         }
         long ageNanos = now.nanos - present.sinceNanos();
         out.accept(new ConsignmentEffect.Later(pauseAt(ageNanos), present));
@@ -200,7 +205,9 @@ final class Consignment {
         // Only a letter that stands for a while makes the post look for a gateway that has restarted.
         offer(Math.min(Math.max(pauseAt(ageNanos), 2 * ageNanos), STANDING_NANOS));
         if (ageNanos < RECEIVERS_HEAD_START_NANOS || !movesMoney()) return;
-        if (transfer != null && reach == Reach.NOT_REACHED && !(state instanceof Unproven))
+        // A receiver that has had it may since have restarted, and have forgotten a credit that is this old.
+        boolean mayLackCredit = reach == Reach.NOT_REACHED || pauseAt(ageNanos) == LONGEST_PAUSE_NANOS;
+        if (transfer != null && mayLackCredit && !(state instanceof Unproven))
             out.accept(new ConsignmentEffect.Locate(transfer));
         // The request may have given up, or be lost.
         if (state instanceof Unproven open && !open.doubt().isLookingUp()) {

@@ -33,10 +33,14 @@ sealed interface ConsignmentEffect {
     /// Tells the receiver where its transfer is, since that may have forgotten the credit.
     record Locate(UUID transfer) implements ConsignmentEffect {}
 
+    /// Its transfer is paid, and nobody has acknowledged it in its time. It goes on all the same.
+    record ReportOverdue() implements ConsignmentEffect {}
+
     record Tell(CourierCaller caller, CourierCaller.Standing standing) implements ConsignmentEffect {}
 
     enum End implements ConsignmentEffect {
         TAKEN,
+        /// Only one that moves nothing does.
         RUN_OUT,
         /// Its transfer was not made.
         UNPAID,

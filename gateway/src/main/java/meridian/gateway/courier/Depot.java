@@ -223,6 +223,7 @@ final class Depot implements Shard.Worker<DepotEvent> {
             }
             case ConsignmentEffect.Locate(UUID transfer) ->
                 transfers.locate(transfer, item.ref(), hint -> post.tell(item.bank(), Note.encode(hint)));
+            case ConsignmentEffect.ReportOverdue _ -> custody.reportOverdue(item);
             case ConsignmentEffect.Tell(CourierCaller caller, Standing standing) -> {
                 Deadline<DepotEvent> deadline = patience.remove(caller);
                 if (deadline != null) deadline.cancel();

@@ -59,14 +59,17 @@ final class LetterCustody {
         return Math.min(gateway.agents().timeMillis(), ownMs) - LIFE.toMillis();
     }
 
-    /// If its time is over, it is [set aside][#setAside], and the caller ends it.
-    boolean runsOut(Item item) {
-        if (item.madeMs() >= runOutBeforeMs()) return false;
-        setAside(item);
-        return true;
+    boolean isOverdue(Item item) {
+        return item.madeMs() < runOutBeforeMs();
     }
 
-    /// Leaves one that has run out to the operator.
+    /// Raises the alert for the message of a transfer, and gives the operator a copy. Only an acknowledgement ends it.
+    void reportOverdue(Item item) {
+        log(Level.ERROR, item, "is still kept, but nobody has acknowledged it in seven days");
+        spool.setAside(item);
+    }
+
+    /// Leaves one that moves nothing to the operator, once its time is over. The caller ends it.
     void setAside(Item item) {
         log(Level.ERROR, item, "has run out: nobody has acknowledged it in seven days");
         spool.setAside(item);

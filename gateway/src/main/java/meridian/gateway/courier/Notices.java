@@ -201,8 +201,7 @@ public final class Notices {
 
     private void restore(Arrival one) {
         if (yieldsToAnother(one)) return;
-        if (custody.runsOut(one.item)) drop(one);
-        else spool.read(one.item, stored -> shard.send(new Event.Read(one, stored == null ? null : new Bytes(stored))));
+        spool.read(one.item, stored -> shard.send(new Event.Read(one, stored == null ? null : new Bytes(stored))));
     }
 
     /// A file gives way to the same message that has come again, once that has a file of its own.
@@ -223,6 +222,9 @@ public final class Notices {
             // Only this copy ends. One in a backup comes back.
             forget(one);
             spool.discard(one.item);
+        } else if (notice.paid() == null && custody.isOverdue(one.item)) {
+            custody.setAside(one.item);
+            drop(one);
         } else {
             one.state = new State.Checking(notice);
             toCheck.add(one);
@@ -306,6 +308,7 @@ public final class Notices {
         if (credit != null && !credit.isSealed()) credits.shownToBeSealed(credit);
         // One that is unread must not end the letter that its credit does seal.
         Ticket.Ref shown = told.isUnread() ? one.item.ref() : told.ref();
+        one.movesMoney = credit != null;
         one.state = new State.Proving(shown);
         forAdmitted.charge(one.item.bank(), one.item.weight());
         held.put(one.item.ref(), one);
@@ -351,7 +354,14 @@ public final class Notices {
     private void sweep() {
         for (Arrival each : List.copyOf(held.values())) {
             Ticket.Ref shown = each.shown();
-            if (shown != null && custody.runsOut(each.item)) end(each, shown);
+            if (shown == null || each.isOverdue || !custody.isOverdue(each.item)) continue;
+            each.isOverdue = true;
+            if (each.movesMoney) {
+                custody.reportOverdue(each.item);
+            } else {
+                custody.setAside(each.item);
+                end(each, shown);
+            }
         }
         later(LONG_PAUSE, new Event.Sweep());
     }

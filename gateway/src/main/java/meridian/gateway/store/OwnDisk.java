@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class OwnDisk implements Spool.Disk {
     private static final System.Logger LOG = System.getLogger(OwnDisk.class.getName());
 
-    /// It is random, and the same for all processes and containers of a machine.
+    /// It is random, and the same for all processes of a machine. But LXC and systemd-nspawn mount a file of each
+    /// container's own over it.
     private static final Path BOOT = Path.of("/proc/sys/kernel/random/boot_id");
 
     private static final Duration LOOK = Duration.ofSeconds(1);
@@ -36,11 +38,16 @@ public final class OwnDisk implements Spool.Disk {
 
     private static final long NEVER = 0;
 
-    /// @param alike those that another process may give to the same disk
-    private record Names(long own, Set<Long> alike) {
-        static final Names NONE = new Names(Note.UNNAMED_DISK, Set.of());
+    /// The name of a disk whose machine is not known. No other process can be shown not to share it.
+    private static final long OF_ANY_MACHINE = 1;
+
+    /// @param alike tests for those that another process may give to the same disk
+    private record Names(long own, LongPredicate alike) {
+        static final Names NONE = new Names(Note.UNNAMED_DISK, _ -> false);
+        static final Names ANY = new Names(OF_ANY_MACHINE, named -> named != Note.UNNAMED_DISK);
     }
 
+    private final Path boot;
     private final Path data;
     private final Path paymentKey;
     private final Hash ledger;
@@ -49,9 +56,15 @@ public final class OwnDisk implements Spool.Disk {
     private long quorumWroteMs = NEVER;
     private boolean hasWarned;
     private @Nullable Names names;
+    private long namedNanos;
 
     /// @param members gives the names of the present ones
     public OwnDisk(Path data, Path paymentKey, Hash ledger, Supplier<List<String>> members) {
+        this(data, paymentKey, ledger, members, BOOT);
+    }
+
+    OwnDisk(Path data, Path paymentKey, Hash ledger, Supplier<List<String>> members, Path boot) {
+        this.boot = boot;
         this.data = data.toAbsolutePath().normalize();
         this.paymentKey = paymentKey.toAbsolutePath().normalize();
         this.ledger = ledger;
@@ -87,26 +100,39 @@ public final class OwnDisk implements Spool.Disk {
 
     @Override
     public boolean mayBe(long named) {
-        return names().alike.contains(named);
+        return names().alike.test(named);
     }
 
     private synchronized Names names() {
         if (holdsLedger()) return Names.NONE;
-        if (names != null) return names;
+        // A twin may be on a volume that is newer than this process.
+        if (names != null && System.nanoTime() - namedNanos < LOOK.toNanos()) return names;
+        Names now = readNames();
+        if (now.own == OF_ANY_MACHINE && (names == null || names.own != OF_ANY_MACHINE))
+            LOG.log(
+                    Level.WARNING,
+                    "this gateway cannot tell which machine it is on, so only a backup store counts as a second disk");
+        names = now;
+        namedNanos = System.nanoTime();
+        return now;
+    }
+
+    private Names readNames() {
         try {
-            String machine = Files.readString(BOOT);
+            if (Disks.numberOf(boot) != Disks.numberOf(BOOT.resolveSibling("."))) return Names.ANY;
+            String machine = Files.readString(boot);
             LongUnaryOperator naming =
                     device -> Sha256.of("disk-name/1", out -> out.text(machine).i64(device))
                             .a();
-            names = new Names(
+            Set<Long> alike = Disks.devicesThatMayHold(data).stream()
+                    .map(naming::applyAsLong)
+                    .collect(Collectors.toSet());
+            return new Names(
                     naming.applyAsLong(Disks.deviceOf(data)),
-                    Disks.devicesThatMayHold(data).stream()
-                            .map(naming::applyAsLong)
-                            .collect(Collectors.toSet()));
-            return names;
+                    named -> named == OF_ANY_MACHINE || alike.contains(named));
         } catch (IOException _) {
             // Only Linux has that file.
-            return Names.NONE;
+            return Names.ANY;
         }
     }
 

@@ -120,6 +120,7 @@ class ConsignmentTest {
         private void carryOut(ConsignmentEffect effect) {
             switch (effect) {
                 case ConsignmentEffect.Later(long delay, ConsignmentEvent event) -> plan(delay, () -> event);
+                case ConsignmentEffect.ReportOverdue _ -> throw new AssertionError("it is not that old");
                 case ConsignmentEffect.Offer _, ConsignmentEffect.AskTwins _, ConsignmentEffect.Locate _ ->
                     assertTrue(isLeft || isKnownPaid, seed);
                 case ConsignmentEffect.Wake _ -> {}

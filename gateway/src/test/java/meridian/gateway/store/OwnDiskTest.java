@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Two of four members are on the gateway's disk, so the third decides.
 class OwnDiskTest {
@@ -117,6 +119,20 @@ class OwnDiskTest {
         var inMemory = new OwnDisk(Path.of("/dev/shm"), Path.of("/payment.key"), LEDGER, () -> MEMBERS);
         assertTrue(diskOf("gateway").mayBe(inMemory.name()));
         assertTrue(inMemory.mayBe(diskOf("gateway").name()));
+    }
+
+    /// LXC and systemd-nspawn give each container a file of its own, and other systems have none.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @EnabledOnOs(OS.LINUX)
+    void norIsOneThatCannotSeeWhichMachineItIsOn(boolean hasItsOwnId) throws IOException {
+        Path boot = sandbox.resolve("boot_id");
+        if (hasItsOwnId) Files.writeString(boot, "of a container");
+        var contained = new OwnDisk(sandbox, Path.of("/payment.key"), LEDGER, () -> MEMBERS, boot);
+
+        assertTrue(diskOf("gateway").mayBe(contained.name()));
+        assertTrue(contained.mayBe(diskOf("gateway").name()));
+        assertTrue(contained.mayBe(contained.name()));
     }
 
     private Path blocksOf(String member, Hash ledger) throws IOException {

@@ -166,6 +166,27 @@ class MessageLifeTest {
         assertEquals(List.of("camt.056"), banks.take(payee));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPaidMessageOnlyRaisesTheAlertThenAndStillOutlivesEitherDisk(boolean losesTheSenders) {
+        var _ = banks.paid(10);
+        passDaysAtTheNodes(8);
+        for (SimGateway each : List.of(payer, payee)) {
+            each.setClockError(ofDays(8));
+            banks.restart(each);
+        }
+        consortium.runFor(ofMinutes(7));
+        for (SimGateway each : List.of(payer, payee))
+            assertEquals(
+                    List.of(1, 1), List.of(each.spool().size(), each.spool().runOut()));
+
+        SimGateway lost = losesTheSenders ? payer : payee;
+        lost.wipe();
+        banks.restart(lost);
+        consortium.runFor(ofMinutes(losesTheSenders ? 0 : 1));
+        assertEquals(List.of("ACSC 10", "pacs.009 10"), banks.take(payee));
+    }
+
     @Test
     void aReturnIsFinalOnlyOnceItsMessageIsOnTwoDisks() {
         Offer original = banks.paid(10);

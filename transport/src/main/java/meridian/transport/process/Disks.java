@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.Set;
 
 /// Tells file systems and disks apart. A [FileStore] alone would take two mounts of one file system, such as a
-/// container's volumes, for two. A number alone would take a tmpfs, an overlay or a subvolume for a disk.
+/// container's volumes, for two. A number alone would take a tmpfs, an overlay, a subvolume or a partition for
+/// a disk.
 public final class Disks {
     /// In place of the number of a device: any of this machine's, or none.
     public static final long ANY_DEVICE = 0;
@@ -26,17 +27,27 @@ public final class Disks {
     /// A mounted file system.
     ///
     /// @param source what was mounted, such as `/dev/sda1` or `pool/dataset`
-    record Volume(long number, String type, String source) {
+    /// @param disks the whole ones beneath it, or none if that is not known
+    record Volume(long number, String type, String source, Set<Path> disks) {
         static Volume of(Path file) throws IOException {
             FileStore mount = Files.getFileStore(file);
-            return new Volume(numberOf(file), mount.type(), mount.name());
+            long device = deviceOf(file);
+            // Btrfs gives its files numbers of no device.
+            if (device == ANY_DEVICE && isDevice(mount.name()) && Files.exists(Path.of(mount.name())))
+                device = (Long) Files.getAttribute(Path.of(mount.name()), "unix:rdev");
+            return new Volume(numberOf(file), mount.type(), mount.name(), BlockDevices.OF_THIS_MACHINE.disksOf(device));
         }
 
         boolean isApartFrom(Volume other) {
             return number != other.number
                     && !WITH_NO_DISK.contains(type)
                     && !WITH_NO_DISK.contains(other.type)
-                    && !pool().equals(other.pool());
+                    && !pool().equals(other.pool())
+                    && (!isDevice(source) || !isDevice(other.source) || BlockDevices.areApart(disks, other.disks));
+        }
+
+        private static boolean isDevice(String source) {
+            return source.startsWith("/dev/");
         }
 
         /// All subvolumes of btrfs have one source, and the datasets of ZFS begin with the name of their pool.
@@ -66,10 +77,13 @@ public final class Disks {
     /// On Linux, all that [#deviceOf] or [#numberOf] may give for another file on this file's disk.
     public static Set<Long> devicesThatMayHold(Path file) throws IOException {
         var devices = new HashSet<>(List.of(ANY_DEVICE, numberOf(file)));
-        if (deviceOf(file) != ANY_DEVICE || Files.notExists(BLOCK_DEVICES)) return devices;
+        if (Files.notExists(BLOCK_DEVICES)) return devices;
+        Set<Path> own = BlockDevices.OF_THIS_MACHINE.disksOf(deviceOf(file));
         for (String line : Files.readAllLines(BLOCK_DEVICES)) {
             String[] fields = line.strip().split(" +", 3);
-            if (fields[0].matches("[0-9]+")) devices.add(number(Long.parseLong(fields[0]), Long.parseLong(fields[1])));
+            if (!fields[0].matches("[0-9]+")) continue;
+            long other = number(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+            if (!BlockDevices.areApart(own, BlockDevices.OF_THIS_MACHINE.disksOf(other))) devices.add(other);
         }
         return devices;
     }
