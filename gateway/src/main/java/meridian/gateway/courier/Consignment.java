@@ -206,7 +206,7 @@ final class Consignment {
         offer(Math.min(Math.max(pauseAt(ageNanos), 2 * ageNanos), STANDING_NANOS));
         if (ageNanos < RECEIVERS_HEAD_START_NANOS || !movesMoney()) return;
         // A receiver that has had it may since have restarted, and have forgotten a credit that is this old.
-        boolean mayLackCredit = reach == Reach.NOT_REACHED || pauseAt(ageNanos) == LONGEST_PAUSE_NANOS;
+        boolean mayLackCredit = reach == Reach.NOT_REACHED || isOverdue;
         if (transfer != null && mayLackCredit && !(state instanceof Unproven))
             out.accept(new ConsignmentEffect.Locate(transfer));
         // The request may have given up, or be lost.

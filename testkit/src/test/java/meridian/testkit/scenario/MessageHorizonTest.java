@@ -146,7 +146,7 @@ class MessageHorizonTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aResendDeliversAMessageThatRanOutAlthoughItsCreditIsForgotten(boolean keepsCredits) {
+    void aMessageThatNobodyHasTakenIsDeliveredAlthoughItsCreditIsForgotten(boolean keepsCredits) {
         String text = systems().pacs009(offerOf(10), PAYEE, 10);
         systems().resume(banks.payee);
         assertEquals(Verdict.PAID, send(offerOf(10), text).verdict());
@@ -154,11 +154,11 @@ class MessageHorizonTest {
         banks.restart(banks.payer);
         restart(banks.payee, keepsCredits);
         consortium().runFor(Duration.ofSeconds(330));
-        assertFalse(banks.take(banks.payee).contains("pacs.009 10"));
+        assertTrue(banks.take(banks.payee).contains("pacs.009 10"));
 
         assertEquals(Verdict.PAID, send(offerOf(10), text).verdict());
         consortium().runFor(ofSeconds(10));
-        assertEquals(List.of("pacs.009 10"), banks.take(banks.payee));
+        assertEquals(List.of(), banks.take(banks.payee));
     }
 
     @Test
