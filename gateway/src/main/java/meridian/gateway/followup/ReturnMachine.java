@@ -85,7 +85,8 @@ record ReturnMachine(String bank, Return text, long amount, boolean isRepeat) {
     /// @param original see [Fitted]
     record Settle(Instruction instruction, @Nullable UUID original) implements Effect {}
 
-    record Tell(Settlement paid, int receiver, UUID original) implements Effect {}
+    /// @param receiver negative if its message cannot go out, so that only the ledger can show it to be safe
+    record Tell(Settlement paid, int receiver, @Nullable UUID original) implements Effect {}
 
     record Finish() implements Effect {}
 
@@ -193,9 +194,8 @@ record ReturnMachine(String bank, Return text, long amount, boolean isRepeat) {
         Return.Credit credit = fit.credit();
         AccountId paid = stored != null ? stored.to() : credit == null ? null : credit.from();
         UUID original = fit.original();
-        return paid == null || original == null
-                ? finish(settled)
-                : new Step(new Telling(settled, false), new Tell(settled, paid.bank(), original));
+        int receiver = paid == null || original == null ? -1 : paid.bank();
+        return new Step(new Telling(settled, false), new Tell(settled, receiver, original));
     }
 
     /// Whether what the ledger holds shows that it is under the id which the return's payment gives. An earlier

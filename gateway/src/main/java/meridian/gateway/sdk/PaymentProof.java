@@ -9,6 +9,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import meridian.gateway.iso.Directory;
+import meridian.gateway.iso.Finality;
 import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Posted;
 import meridian.gateway.iso.Seal;
@@ -150,6 +151,9 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
         }
         lines.addFirst(headline(status, Json.text(shown, "bank")));
         lines.add(proven.statement());
+        if (status.isRejection()
+                && !Finality.of(receipt.operation(), status, false).verdict().isRejection())
+            lines.add("a copy with another id may have paid, so its payer must not refund on this file alone");
         lines.addAll(shownMessage.caveats(
                 receipt.proof().bank(),
                 status.equals(Verdict.PAID) ? receipt : null,
