@@ -53,6 +53,8 @@ public sealed interface Finality {
         }
     }
 
+    /// By one receipt.
+    ///
     /// @param used the payment's own transfer or cancel
     /// @param ofItsId what that says of the id alone
     /// @param isClosed whether [BookkeepingIds#ofClosing] is certified to be used
