@@ -230,8 +230,8 @@ public final class PaymentRecord {
         private CompletableFuture<Optional<Bytes>> stored(Ticket.Ref ref) {
             return once((present, _) -> present.hasTakenFacts(), FOR_A_TEXT)
                     .thenApplyAsync(
-                            present -> Optional.ofNullable(present.record.rowNamed(new RowSubject.Name(true, ref)))
-                                    .flatMap(kept -> present.record.xmlOf(kept.row())),
+                            present -> present.rowNamed(new RowSubject.Name(true, ref))
+                                    .flatMap(present.record::xmlOf),
                             loop::post);
         }
 

@@ -1,6 +1,7 @@
 package meridian.gateway.record;
 
 import java.time.Duration;
+import java.util.Optional;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.view.FeedView;
@@ -100,6 +101,12 @@ final class RecordLife {
 
     RecordSearch.Snapshot snapshot() {
         return writer.snapshot();
+    }
+
+    /// Also one that is too young to have been written.
+    Optional<RecordRow> rowNamed(RowSubject.Name name) {
+        return Optional.ofNullable(writer.heldRow(name))
+                .or(() -> Optional.ofNullable(record.rowNamed(name)).map(RecordTables.Stored::row));
     }
 
     void end(RuntimeException cause) {

@@ -230,6 +230,12 @@ final class RowWriter {
         return new RecordSearch.Snapshot(record, index.segments(), index.unsealed(), open, terms);
     }
 
+    @Nullable
+    RecordRow heldRow(RowSubject.Name name) {
+        Draft draft = held.get(name);
+        return draft == null ? null : draft.row;
+    }
+
     private Draft draftOf(RowSubject subject) {
         RowSubject.Name name = subject.name();
         Draft draft = held.get(name);
