@@ -211,7 +211,8 @@ class ReturnsApiTest extends FollowUpsOverHttp {
     void ofEqualPartsOfOneMessageOnlyTheOneThatIsPaidSaysSo() throws Exception {
         UUID id = pay(randomUUID(), "B01-16", "B02-16", "30");
         String sent = pacs004("M", part("", id, "10"), part("", id, "10"), part("R", id, "1"), part("R", id, "1"));
-        for (int i = 0; i < 2; i++) assertEquals("ACSC, RJCT AM05, ACSC, RJCT AM05", send("B02", sent));
+        for (int i = 0; i < 2; i++)
+            assertEquals("ACSC, PDNG possible_duplicate, ACSC, PDNG possible_duplicate", send("B02", sent));
         assertEquals("981.00", balance("B01-16"));
     }
 
