@@ -227,7 +227,12 @@ public final class Exchange {
                 case Note.Copied copied -> {
                     if (!twins.takesAsCall(line, copied)) courier.copied(line.bank(), copied);
                 }
-                case Note.Mirrored word -> twins.read(line, word);
+                case Note.Mirrored word -> {
+                    twins.read(line, word);
+                    receiving.fromTwin(line, word);
+                }
+                case Note.Verdicts said -> receiving.fromTwin(line, said);
+                case Note.VerdictsSeen seen -> receiving.fromTwin(line, seen);
             }
         } catch (RuntimeException e) {
             // If the index has failed, the next page of the feed finds that too.

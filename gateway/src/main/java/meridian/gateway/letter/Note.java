@@ -1,9 +1,11 @@
 package meridian.gateway.letter;
 
+import java.util.List;
 import java.util.UUID;
 import meridian.gateway.iso.Seal;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.operation.AccountId;
 import meridian.protocol.proof.OperationProof;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
@@ -28,7 +30,9 @@ public sealed interface Note extends Writable {
             .with(7, Copy.class, in -> new Copy(in.u16(), Notice.read(in)))
             .with(8, Copied.class, in -> new Copied(in.u16(), Ticket.Ref.read(in), readDisk(in)))
             .with(9, Reading.class, in -> new Reading(Ticket.Ref.read(in)))
-            .with(20, Mirrored.class, in -> new Mirrored(new Bytes(in.raw(in.remaining()))));
+            .with(20, Mirrored.class, in -> new Mirrored(new Bytes(in.raw(in.remaining()))))
+            .with(21, Verdicts.class, in -> new Verdicts(in.u64(), in.list(Verdicts.MOST, Verdicts.Taken::read)))
+            .with(22, VerdictsSeen.class, in -> new VerdictsSeen(in.u64(), in.list(Verdicts.MOST, Ticket.Ref::read)));
 
     /// From the payer: a message with one transaction, and what the payee needs to work out its seal.
     ///
@@ -200,6 +204,44 @@ public sealed interface Note extends Writable {
         @Override
         public void write(Writer out) {
             out.raw(word.array());
+        }
+    }
+
+    /// To the payee's other gateways: what its system has said at this one. It goes only to one that has a mirror.
+    record Verdicts(long number, List<Taken> taken) implements Note {
+        public static final int MOST = 2000;
+
+        /// @param code the reason of a rejection, or empty
+        /// @param account that an acceptance names in place of the offer's
+        public record Taken(
+                Ticket.Ref ref, String code, @Nullable AccountId account) implements Writable {
+            static Taken read(Reader in) {
+                var taken = new Taken(Ticket.Ref.read(in), in.text(4), in.optional(key -> AccountId.ofKey(key.i64())));
+                MalformedException.require(
+                        taken.code.isEmpty() || Seal.isCode(taken.code), "a reason is capitals and digits");
+                return taken;
+            }
+
+            @Override
+            public void write(Writer out) {
+                out.put(ref).text(code).bool(account != null);
+                if (account != null) out.i64(account.key());
+            }
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u64(number).list(taken);
+        }
+    }
+
+    /// That gateway takes no other verdict on those offers any more.
+    ///
+    /// @param contested those on which it has taken another already
+    record VerdictsSeen(long number, List<Ticket.Ref> contested) implements Note {
+        @Override
+        public void write(Writer out) {
+            out.u64(number).list(contested);
         }
     }
 

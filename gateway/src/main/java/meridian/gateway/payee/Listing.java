@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /// said. The hub decides which verdict is the first, and answers its call without waiting for the shard.
 
 final class Listing {
+    private static final String ACCEPTED = "accepted";
+    private static final String REJECTED = "rejected";
+
     final OfferTerms terms;
     OfferStage stage;
     boolean wasHandedOut;
@@ -24,6 +27,9 @@ final class Listing {
     /// With the verdict that the hub has taken, which the shard's next stage will have too.
     private @Nullable Consent heard;
 
+    /// What the bank's system has said, here or at a twin. Null until it has.
+    TwinVerdicts.@Nullable Standing standing;
+
     Listing(OfferTerms terms, OfferStage stage) {
         this.terms = terms;
         this.stage = stage;
@@ -34,6 +40,7 @@ final class Listing {
         wasHandedOut = earlier.wasHandedOut;
         recordedAccount = earlier.recordedAccount;
         heard = earlier.heard;
+        standing = earlier.standing;
         earlier.isSucceeded = true;
     }
 
@@ -83,6 +90,12 @@ final class Listing {
                 "");
     }
 
+    /// Whether a [#status] says that the offer is open, and has a verdict.
+    static boolean saysTaken(Pacs002.Entry status) {
+        String reason = status.verdict().detail();
+        return reason.equals(ACCEPTED) || reason.equals(REJECTED);
+    }
+
     /// Of one that is over. With no outcome, it is what its payer was told here, or was left to conclude.
     Verdict ending() {
         if (stage instanceof OfferStage.Ended(var _, Fate fate)) return fate.verdict();
@@ -94,7 +107,7 @@ final class Listing {
     private Verdict verdict(@Nullable Fate fate) {
         Consent consent = consent();
         if (fate == null)
-            return Verdict.pending(consent.isOpen() ? "no_verdict" : consent.isAcceptance() ? "accepted" : "rejected");
+            return Verdict.pending(consent.isOpen() ? "no_verdict" : consent.isAcceptance() ? ACCEPTED : REJECTED);
         if (!fate.isCredit()) return fate.verdict();
         if (consent.said() == Consent.Said.REJECTED)
             return new Verdict(fate.verdict().status(), "", Fate.THOUGH_REJECTED);

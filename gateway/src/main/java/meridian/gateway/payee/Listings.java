@@ -79,6 +79,13 @@ final class Listings {
         return openByRef.get(ref);
     }
 
+    /// The open one, or else one that has ended.
+    @Nullable
+    Listing lastWith(String ref) {
+        Listing open = openByRef.get(ref);
+        return open != null ? open : endedByRef.get(ref);
+    }
+
     boolean has(String ref) {
         return openByRef.containsKey(ref) || endedByRef.containsKey(ref);
     }

@@ -61,8 +61,13 @@ sealed interface PayeeEvent {
     record CreditedAfterAll(Fate credit) implements PayeeEvent {}
 
     /// A call with verdicts, which may wait until its end for their offers to come.
-    record Report(Hearing hearing, long endNanos, CompletableFuture<List<Pacs002.Entry>> answer)
+    ///
+    /// @param timeoutNanos when its caller wants an answer
+    record Report(Hearing hearing, long endNanos, long timeoutNanos, CompletableFuture<List<Pacs002.Entry>> answer)
             implements PayeeEvent {}
+
+    /// From the post.
+    record FromTwin(Line line, Note letter) implements PayeeEvent {}
 
     /// From the store: what it knows of the ids that a report's offers may have had.
     record Recalled(Report report, Map<UUID, List<Fate>> fates) implements PayeeEvent {}

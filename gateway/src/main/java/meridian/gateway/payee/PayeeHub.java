@@ -74,6 +74,7 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
     private final OfferRooms rooms;
     private final OwedOutcomes outcomes;
     private final Notary notary;
+    private final TwinVerdicts twins;
     private final ArrivalOrder order = new ArrivalOrder();
     private final Map<Integer, UnpaidSearch> searches = new LinkedHashMap<>();
     private final Map<Integer, TokenBucket> rereads = new HashMap<>();
@@ -112,6 +113,7 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
         rooms = new OfferRooms(gateway, heap);
         outcomes = new OwedOutcomes(gateway.lineage(), loop, tray, credits, heap);
         notary = new Notary(gateway, post);
+        twins = new TwinVerdicts(gateway.bank(), loop, post, listings, this::judged);
     }
 
     /// Any thread may call it.
@@ -140,7 +142,11 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
     @Override
     public void take(PayeeEvent event) {
         switch (event) {
-            case PayeeEvent.Offered(Line line, Note.Offer letter) -> plan(letter.id(), taskFor(line, letter));
+            case PayeeEvent.Offered(Line line, Note.Offer letter) -> {
+                twins.heardFromOutside();
+                plan(letter.id(), taskFor(line, letter));
+            }
+            case PayeeEvent.FromTwin(Line line, Note letter) -> twins.read(line, letter);
             case PayeeEvent.Read(long number, int payer, int textBytes, boolean isChecking) -> {
                 rooms.read(payer, textBytes);
                 if (!isChecking) order.decided(payer, number, () -> {});
@@ -169,6 +175,7 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
 
     @Override
     public void flush() {
+        twins.flush();
         for (int i = 0; i < workers.size(); i++) {
             workers.get(i).sendAll(tasks.get(i));
             tasks.get(i).clear();
@@ -203,6 +210,7 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
         }
         listings.open(listed);
         rooms.moved(offer, null, stage);
+        twins.opened(listed);
     }
 
     private void move(Listing offer, OfferStage next) {
@@ -243,6 +251,7 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
     }
 
     private void read(CreditPage page) {
+        twins.heardFromOutside();
         outcomes.reading();
         page.credits().forEach(this::tell);
         seen = page.seen();
@@ -283,11 +292,14 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
 
     private void hear(PayeeEvent.Report report, Map<UUID, List<Fate>> fates) {
         Hearing hearing = report.hearing();
-        boolean isOpen = hearing.proceed(new OfferFinder(gateway, translator, listings, fates), this::judged);
+        boolean isOpen = hearing.proceed(new OfferFinder(gateway, translator, listings, fates), (offer, verdict) -> {
+            judged(offer, verdict);
+            twins.taken(offer, verdict);
+        });
         if (isOpen && report.endNanos() - loop.nanoTime() > RETRY_NANOS) {
             var _ = hub.after(RETRY_NANOS, report);
         } else {
-            report.answer().complete(hearing.answers());
+            twins.answer(hearing.answers(), report.timeoutNanos(), report.answer());
         }
     }
 

@@ -97,10 +97,17 @@ public final class Receiving {
         hub.send(new PayeeEvent.Hinted(payer, hint));
     }
 
-    /// Takes the verdicts of the bank's system, and completes with where each one's payment stands.
+    /// A letter that only the bank's other gateways send. Any other sender's is ignored.
+    public void fromTwin(Line line, Note letter) {
+        hub.send(new PayeeEvent.FromTwin(line, letter));
+    }
+
+    /// Takes the verdicts of the bank's system, and completes with where each one's payment stands. That waits
+    /// until they are [known to count][TwinVerdicts].
     public CompletableFuture<List<Pacs002.Entry>> judge(List<SystemVerdict> said, Duration timeout) {
         long endNanos = loop.nanoTime() + Math.min(timeout.toNanos(), arrivalNanos());
-        var report = new PayeeEvent.Report(new Hearing(said), endNanos, new CompletableFuture<>());
+        var report = new PayeeEvent.Report(
+                new Hearing(said), endNanos, loop.nanoTime() + timeout.toNanos(), new CompletableFuture<>());
         hub.send(report);
         return report.answer();
     }
