@@ -130,7 +130,8 @@ public final class GatewayProcess implements AutoCloseable {
         for (HostedBank bank : settings.banks()) FolderLock.requireNotNewer(data.resolve(bank.bank()));
         var configs = new LinkedHashMap<HostedBank, GatewayConfig>();
         var saltKeys = new HashMap<HostedBank, SaltKeys>();
-        var backups = new BackupSettings(resources.add(backupStoreOf(settings, data)), settings.backupInterval());
+        var backups = new BackupSettings(
+                resources.add(backupStoreOf(settings, data)), settings.backupInterval(), settings.name());
         Function<HostedBank, GatewayConfig> configuring =
                 bank -> configure(genesis, known, bank, data, tuning.withBatchTick(settings.batchTick()), backups);
         for (HostedBank bank : settings.banks()) {

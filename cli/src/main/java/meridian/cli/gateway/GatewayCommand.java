@@ -17,16 +17,13 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ClusterOption;
 import meridian.cli.cluster.Startup;
-import meridian.client.store.Backups;
-import meridian.client.store.IndexSummary;
+import meridian.client.store.GatewayName;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.access.Scope;
 import meridian.gateway.access.TokenFile;
 import meridian.gateway.iso.SaltFile;
 import meridian.gateway.store.BackupByHand;
-import meridian.protocol.json.Json;
 import meridian.transport.process.DraftFolder;
-import meridian.transport.process.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -143,21 +140,8 @@ public final class GatewayCommand extends CommandGroup {
             Entry here = gateways.runningHere(http);
             BackupByHand store = storeOf(gateways, here, target.bank);
             Entry running = BankTokens.forScope(gateways.cluster(), here, Scope.OPERATE);
-            Path snapshot = Path.of(Json.text(Json.parse(post(http, running, "/v1/snapshot")), "folder"));
             Terminal.note("Copying and checking");
-            Path claimed = store.claimSnapshot();
-            try {
-                report(
-                        folder,
-                        Backups.export(
-                                snapshot,
-                                folder,
-                                gateways.ledger(),
-                                gateways.index(),
-                                draft -> store.export(claimed, draft)));
-            } finally {
-                DurableFiles.deleteTree(claimed);
-            }
+            report(folder, store.make(folder, () -> post(http, running, "/v1/snapshot")));
         }
     }
 
@@ -165,10 +149,7 @@ public final class GatewayCommand extends CommandGroup {
     void checkBackup(@Mixin Target target, @Parameters(index = "1", paramLabel = "FOLDER") Path folder)
             throws IOException {
         BankGateways gateways = target.open();
-        IndexSummary ids = Backups.check(folder, gateways.ledger(), gateways.index());
-        if (BackupByHand.isIn(folder))
-            storeOf(gateways, gateways.anyLocal(), target.bank).check(folder);
-        report(folder, ids);
+        report(folder, storeOf(gateways, gateways.anyLocal(), target.bank).check(folder));
     }
 
     @Command(
@@ -185,14 +166,9 @@ public final class GatewayCommand extends CommandGroup {
                     String name)
             throws IOException {
         BankGateways gateways = target.open();
-        Cluster cluster = gateways.cluster();
         Entry gateway = gateways.requireLocal(name.isEmpty() ? gateways.writer() : gateways.named(name));
-        Path data = GatewaySettings.read(cluster.settingsOf(gateway)).data().resolve(target.bank);
         BackupByHand store = storeOf(gateways, gateway, target.bank);
-        store.check(folder);
-        IndexSummary ids = Backups.restore(folder, data, gateways.ledger(), gateways.index());
-        store.restore(folder);
-        report(data, ids);
+        report(store.data(), store.restore(folder));
     }
 
     private static BackupByHand storeOf(BankGateways gateways, Entry gateway, String bank) throws IOException {
@@ -206,7 +182,7 @@ public final class GatewayCommand extends CommandGroup {
                 gateways.index(),
                 () -> SaltFile.open(bank, hosted.paymentKey()),
                 settings.data().resolve(bank),
-                hosted.spare());
+                GatewayName.of(settings.name(), settings.data().resolve(bank), hosted.spare()));
     }
 
     private static byte[] post(ClusterHttp http, Entry gateway, String path) throws InterruptedException {
@@ -215,9 +191,13 @@ public final class GatewayCommand extends CommandGroup {
                 ClusterHttp.request(gateway, path, PATIENCE.plusSeconds(10)).POST(BodyPublishers.noBody()));
     }
 
-    private static void report(Path folder, IndexSummary summary) {
+    private static void report(Path folder, BackupByHand.Contents backup) {
         Terminal.out()
-                .println(folder + " holds " + summary.ids() + " ids, through height "
-                        + summary.marker().height());
+                .println(folder + " holds " + backup.ids().ids() + " ids, through height "
+                        + backup.ids().marker().height());
+        Terminal.note("The backup has " + (backup.hasTables() ? "the store's tables" : "no tables") + ", and "
+                + (backup.hasMessages() ? "the waiting messages and the mark" : "no waiting message or mark"));
+        if (!backup.isListed())
+            Terminal.note("It is of an earlier release and has no list of its parts, so a missing one would not show");
     }
 }

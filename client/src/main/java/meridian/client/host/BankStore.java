@@ -13,6 +13,8 @@ import meridian.client.core.Gateway;
 import meridian.client.day.DayBook;
 import meridian.client.hold.HoldBook;
 import meridian.client.store.Chores;
+import meridian.client.store.SnapshotClaim;
+import meridian.client.store.Snapshots;
 import meridian.client.table.TableFolder;
 import meridian.client.view.FeedReader;
 import meridian.protocol.crypto.Hash;
@@ -27,10 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class BankStore {
     private static final System.Logger LOG = System.getLogger(BankStore.class.getName());
 
-    /// Has a copy of the store for a backup by hand. That is in clear, so it is no part of the snapshot of the ids.
-    public static final String SNAPSHOT = "snapshot-store";
-
-    /// Its links would keep merged files on the disk.
+    /// A snapshot's links would keep merged files on the disk.
     private static final Duration SNAPSHOT_KEPT = Duration.ofMinutes(10);
 
     private final Path data;
@@ -43,6 +42,7 @@ public final class BankStore {
     private final Chores errands = new Chores();
     private @Nullable Future<?> snapshotEnd;
     private volatile Runnable leaving = () -> {};
+    private volatile boolean isClosed;
     final DayBook days;
     final HoldBook holds;
 
@@ -85,8 +85,9 @@ public final class BankStore {
     /// and no snapshot outlasts its process.
     void resume() {
         if (tables.mayExist()) days.resume();
+        errands.execute(this::removeSnapshots);
         try (DirectoryStream<Path> former =
-                Files.newDirectoryStream(data, "{days.1-,holds.1-,holds.2-," + SNAPSHOT + "}*")) {
+                Files.newDirectoryStream(data, "{days.1-,holds.1-,holds.2-," + Snapshots.STORE + "-}*")) {
             for (Path folder : former) {
                 loop.post(() -> delete(folder));
                 if (folder.getFileName().toString().startsWith("days")) days.start();
@@ -96,27 +97,41 @@ public final class BankStore {
         }
     }
 
-    /// Links the store's files, as of now, into [#SNAPSHOT], unless it has none.
+    /// Links the store's files, as of now, into [Snapshots#STORE], unless it has none.
     CompletableFuture<Void> snapshot() {
         return CompletableFuture.runAsync(this::takeSnapshot, errands);
     }
 
     private void takeSnapshot() {
-        Path folder = data.resolve(SNAPSHOT);
         if (snapshotEnd != null) snapshotEnd.cancel(false);
-        snapshotEnd = errands.after(SNAPSHOT_KEPT.toMillis(), () -> delete(folder));
+        snapshotEnd = errands.after(SNAPSHOT_KEPT.toMillis(), this::removeSnapshots);
+        if (!tables.mayExist()) return;
         try {
-            DurableFiles.deleteTree(folder);
-            if (!tables.mayExist()) return;
-            SecretFiles.createFolder(folder);
-            tables.copyTo(tables.open(), folder.resolve(tables.path().getFileName()), _ -> true);
+            Path snapshot = data.resolve(Snapshots.STORE);
+            Path draft = Snapshots.draftOf(snapshot);
+            SecretFiles.createFolder(draft);
+            tables.copyTo(tables.open(), draft.resolve(tables.path().getFileName()), _ -> true);
+            Snapshots.publish(draft, snapshot);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
+    private void removeSnapshots() {
+        // The folder may be its successor's by now.
+        if (isClosed) return;
+        try {
+            var _ = Snapshots.draftOf(data.resolve(Snapshots.STORE));
+            Snapshots.remove(data.resolve(Snapshots.STORE));
+            SnapshotClaim.removeAbandoned(data);
+        } catch (IOException e) {
+            LOG.log(Level.WARNING, "cannot delete the snapshots in " + data + ": " + e);
+        }
+    }
+
     /// Call it once the gateway has stopped, which ends any read of the feed.
     void close() {
+        isClosed = true;
         days.close();
         loop.stop();
         tables.close();

@@ -26,6 +26,7 @@ import meridian.client.store.BackupOwner;
 import meridian.client.store.BackupSeries;
 import meridian.client.store.BackupSettings;
 import meridian.client.store.BackupStatus;
+import meridian.client.store.GatewayName;
 import meridian.client.store.MinuteFiles;
 import meridian.client.store.RocksResources;
 import meridian.client.store.RocksStore;
@@ -65,7 +66,7 @@ public final class HostedGateway implements AutoCloseable {
     private final BiFunction<Signer, Roster, TlsNetwork> connect;
     private final Gateway gateway;
     private final BankStore bankStore;
-    private final long backupPlace;
+    private final GatewayName name;
 
     private final List<Runnable> closers = new ArrayList<>();
     private final Roster given;
@@ -131,7 +132,7 @@ public final class HostedGateway implements AutoCloseable {
         gateway = new Gateway(
                 environment, config.paymentKey(), new Events(config.settings().spare()));
         bankStore = new BankStore(gateway, data);
-        backupPlace = SealedBackups.placeOf(data, config.settings().spare());
+        name = GatewayName.of(backupSettings.gateway(), data, config.settings().spare());
         gateway.start();
         network.start(gateway);
         backups.start(store);
@@ -182,7 +183,7 @@ public final class HostedGateway implements AutoCloseable {
 
     /// For messages between banks, which have the secrets.
     public SealedBackups sealedBackups(BackupSeries series, Supplier<List<Hash>> secrets) {
-        return backups.sealed(series, backupPlace, secrets);
+        return backups.sealed(series, name, secrets);
     }
 
     /// For its traffic counts, and for why a node cannot be reached.
@@ -218,7 +219,7 @@ public final class HostedGateway implements AutoCloseable {
     }
 
     /// A backup inside its own data folder, in place of the last one, for a caller who may not choose a path. The
-    /// rest of its store is [beside that][BankStore#SNAPSHOT] for some minutes.
+    /// rest of its store is [beside that][meridian.client.store.Snapshots#STORE] for some minutes.
     public CompletableFuture<Path> snapshot() {
         return store.snapshot().thenCombine(bankStore.snapshot(), (folder, _) -> folder);
     }

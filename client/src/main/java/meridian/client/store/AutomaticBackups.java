@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signer;
@@ -48,11 +49,22 @@ public final class AutomaticBackups implements AutoCloseable {
     private @Nullable Future<?> timer;
 
     public AutomaticBackups(BackupSettings settings, Path data, BackupOwner owner, Signer paymentKey) {
+        this(settings, data, owner, paymentKey, InstantSource.system(), System::nanoTime);
+    }
+
+    /// @param nanos the running time
+    public AutomaticBackups(
+            BackupSettings settings,
+            Path data,
+            BackupOwner owner,
+            Signer paymentKey,
+            InstantSource clock,
+            LongSupplier nanos) {
         this.data = data;
         this.owner = owner;
         interval = settings.interval();
         key = paymentKey;
-        shelf = new BackupShelf(settings.store(), owner, () -> key, InstantSource.system());
+        shelf = new BackupShelf(settings.store(), BackupSeries.IDS, owner, () -> key, BackupSecrets.NONE, clock, nanos);
         restores = new Restores(data, shelf, RESTORE_PATIENCE);
         emptyMillis = shelf.nowMillis();
     }
@@ -75,10 +87,8 @@ public final class AutomaticBackups implements AutoCloseable {
     }
 
     /// Another series of the same gateway, in the same store and under the same key.
-    ///
-    /// @param place see [SealedBackups]
-    public SealedBackups sealed(BackupSeries series, long place, Supplier<List<Hash>> secrets) {
-        return new SealedBackups(shelf.of(series), data, place, secrets);
+    public SealedBackups sealed(BackupSeries series, GatewayName name, Supplier<List<Hash>> secrets) {
+        return new SealedBackups(shelf.of(series, new BackupSecrets(secrets)), data, name);
     }
 
     public BackupStatus status() {

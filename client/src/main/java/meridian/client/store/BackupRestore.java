@@ -7,6 +7,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -73,7 +74,7 @@ final class BackupRestore {
     private Optional<Manifest> newestWithout(Set<Hash> spoilt) throws ObjectStoreException {
         int count = shelf.manifests().size();
         if (count == 0) return Optional.empty();
-        Optional<Manifest> newest = shelf.newestWhole(spoilt, wanted);
+        Optional<Manifest> newest = shelf.bestWhole(spoilt, wanted, Comparator.comparingLong(Manifest::reach));
         if (newest.isEmpty())
             warn("none of " + count
                     + " is whole, signed with this payment key, and as new as the last restart ceremony");

@@ -13,11 +13,17 @@ import meridian.transport.process.FolderStore;
 /// Where a gateway's automatic backups go, and how often.
 ///
 /// @param store any number of gateways, banks and ledgers may share it. Whoever opened it closes it
-public record BackupSettings(ObjectStore store, Duration interval) {
+/// @param gateway the name by which it knows its own backups. No twin may have it. It is empty for one that is known
+///     by its folder's path and its role
+public record BackupSettings(ObjectStore store, Duration interval, String gateway) {
     public static final Duration DEFAULT_INTERVAL = Duration.ofMinutes(1);
 
     public BackupSettings {
         if (!interval.isPositive()) throw new IllegalArgumentException("the interval must be positive");
+    }
+
+    public BackupSettings(ObjectStore store, Duration interval) {
+        this(store, interval, "");
     }
 
     /// The default: `data-backups` for a folder `data`.

@@ -35,13 +35,15 @@ final class BackupUploads {
     private static final long BYTES_PER_SECOND = 256 << 20;
 
     private static final long SPARE_DISK_BYTES = 256 << 20;
-    private static final Duration UNREADABLE_KEPT = Duration.ofDays(1);
+
+    /// A manifest whose bytes have been wrong at every look for so long is of no more use, and keeps every piece.
+    private static final Duration DAMAGED_KEPT = Duration.ofDays(1);
 
     /// Says which backups a newer one makes needless.
     @FunctionalInterface
     interface Succession {
         /// The other is its own if this process has made it.
-        boolean ends(String name, Manifest other, boolean isOwn, Manifest newest);
+        boolean ends(String name, Manifest.Signed other, boolean isOwn, Manifest newest);
     }
 
     private final BackupShelf shelf;
@@ -56,6 +58,7 @@ final class BackupUploads {
     /// The names of this writer's whole backups.
     private final Set<String> own = new HashSet<>();
 
+    private final Vigil unreadable;
     private String lastName = "";
     private final Queue<String> unfinished = new ArrayDeque<>();
     private int nextToRecheck = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
@@ -68,6 +71,7 @@ final class BackupUploads {
         this.cipher = cipher;
         this.data = data;
         this.succession = succession;
+        unreadable = shelf.newVigil();
         last = kept;
         if (kept == null) return;
         kept.files().forEach(file -> hashed.put(file.name(), file));
@@ -98,13 +102,18 @@ final class BackupUploads {
             return goes;
         });
         own.retainAll(staying);
+        unreadable.keepOnly(staying);
     }
 
     private boolean isObsolete(Listed listed, Manifest newest) {
         Manifest.Signed signed = listed.signed();
         boolean isOwn = own.contains(listed.name());
-        if (signed != null) return succession.ends(listed.name(), signed.manifest(), isOwn, newest);
-        return isOwn || shelf.nowMillis() - listed.createdMillis() > UNREADABLE_KEPT.toMillis();
+        if (signed != null) {
+            unreadable.end(listed.name());
+            return succession.ends(listed.name(), signed, isOwn, newest);
+        }
+        Duration kept = listed.isDamaged() ? DAMAGED_KEPT : BackupShelf.UNREAD_KEPT;
+        return (isOwn && listed.isDamaged()) || unreadable.of(listed.name()).compareTo(kept) > 0;
     }
 
     List<Manifest.File> describe(Path copy) throws IOException, InterruptedException {
@@ -146,15 +155,19 @@ final class BackupUploads {
         }
     }
 
+    /// For a failure to read a copy. A file that has gone from that says nothing of the original.
     static IOException ifNoDamage(RocksDBException failure) {
-        if (DiskFaults.isDamage(failure))
+        if (DiskFaults.isDamage(failure) && !DiskFaults.isMissingFile(failure))
             throw new DamagedIndexException(String.valueOf(failure.getMessage()), failure);
         return new IOException(failure);
     }
 
     /// Returns the manifest's name once the shelf has all its pieces.
-    String upload(Manifest manifest, Path copy) throws IOException, ObjectStoreException, InterruptedException {
-        Claim claim = claim(manifest);
+    ///
+    /// @param run see [BackupShelf#newClaim(long)]
+    String upload(Manifest manifest, Path copy, long run)
+            throws IOException, ObjectStoreException, InterruptedException {
+        Claim claim = claim(manifest, run);
         Set<Hash> listed = shelf.listedOf(manifest);
         List<Piece> pieces = manifest.pieces();
         checked.retainAll(listed);
@@ -190,19 +203,26 @@ final class BackupUploads {
     }
 
     /// Takes the place of one that failed, so that failures do not pile up in the store.
-    private Claim claim(Manifest manifest) throws ObjectStoreException {
+    private Claim claim(Manifest manifest, long run) throws ObjectStoreException {
         boolean isRetry = !unfinished.isEmpty();
         withdrawAllButLastUnfinished();
-        Claim claim = shelf.newClaim();
+        Claim claim = shelf.newClaim(run);
         unfinished.add(claim.name());
         claim.publish(manifest);
         withdrawAllButLastUnfinished();
-        if (isRetry) tidy(claim.name());
+        try {
+            if (isRetry) tidy(claim.name());
+        } catch (ObjectStoreException _) {
+            // A store that refuses deletes still takes backups.
+        }
         return claim;
     }
 
-    private void withdrawAllButLastUnfinished() throws ObjectStoreException {
-        for (; unfinished.size() > 1; unfinished.remove()) shelf.withdraw(unfinished.element());
+    /// One that stays is swept once there is a whole one.
+    private void withdrawAllButLastUnfinished() {
+        for (; unfinished.size() > 1; unfinished.remove()) {
+            if (!shelf.tryToWithdraw(unfinished.element())) own.add(unfinished.element());
+        }
     }
 
     private void put(Piece piece, Path copy) throws IOException, ObjectStoreException {

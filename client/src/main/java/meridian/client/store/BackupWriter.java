@@ -22,6 +22,7 @@ final class BackupWriter {
     private final RocksStore store;
     private final Path data;
     private final BackupUploads uploads;
+    private long run = BackupShelf.newRun();
 
     BackupWriter(BackupShelf shelf, RocksStore store, Path data) {
         this.shelf = shelf;
@@ -32,7 +33,7 @@ final class BackupWriter {
                 PieceCipher.NONE,
                 data,
                 LastBackup.in(data).read(),
-                (_, other, isOwn, newest) -> isObsolete(other, isOwn, newest));
+                (_, other, isOwn, newest) -> isObsolete(other.manifest(), isOwn, newest));
     }
 
     /// The newest whole backup.
@@ -58,7 +59,7 @@ final class BackupWriter {
             Files.createFile(copy.resolve(Manifest.WHOLE));
             var manifest = new Manifest(summary, shelf.owner().restartEpoch(), takenMillis, uploads.describe(copy));
             requireOpens(copy.resolve(RocksStore.INDEX), summary);
-            String name = uploads.upload(manifest, copy);
+            String name = uploads.upload(manifest, copy, runOf(summary));
             LastBackup.in(data).write(manifest);
             uploads.tidy(name);
             return true;
@@ -71,6 +72,13 @@ final class BackupWriter {
         } finally {
             Folders.delete(copy);
         }
+    }
+
+    /// An index that is being rebuilt has less than the last backup.
+    private long runOf(IndexSummary next) {
+        Manifest last = uploads.last();
+        if (last != null && !next.covers(last.ids())) run = BackupShelf.newRun();
+        return run;
     }
 
     /// A backup goes only once a whole one reaches as far, so an index that is being rebuilt costs the bank none.

@@ -110,6 +110,7 @@ public final class Backups {
         Path draft = target.resolve("copying");
         Folders.delete(draft);
         DurableFiles.copy(source.resolve(RocksStore.INDEX), draft);
+        DurableFiles.delete(draft.resolve(BackupParts.HAS_LIST));
         install(source, draft, target);
     }
 

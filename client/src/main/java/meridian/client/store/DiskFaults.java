@@ -46,6 +46,10 @@ public final class DiskFaults {
         return message.contains(MISSING_FILE) || (read.find() && isLost(Path.of(read.group(1))));
     }
 
+    static boolean isMissingFile(RocksDBException failure) {
+        return String.valueOf(failure.getMessage()).contains(MISSING_FILE);
+    }
+
     /// Whether the disk gave no bytes, and not wrong ones.
     public static boolean isFailedRead(RocksDBException failure) {
         return FAILED_READ.matcher(String.valueOf(failure.getMessage())).find();

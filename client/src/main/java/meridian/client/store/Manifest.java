@@ -107,6 +107,10 @@ record Manifest(BackupSummary summary, long restartEpoch, long timeMillis, List<
         return new Manifest(summary, restartEpoch, laterMillis, files);
     }
 
+    Manifest with(List<File> others) {
+        return new Manifest(summary, restartEpoch, timeMillis, others);
+    }
+
     @Override
     public String purpose() {
         return "gateway-backup/1";

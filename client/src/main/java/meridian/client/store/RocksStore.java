@@ -40,8 +40,8 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
 
     private static final int GATHER_OPERATIONS = 4096;
 
-    /// Bounds how much of its chain a gateway must fetch again after a crash. After a power cut everywhere, all of them
-    /// do so at once, before any can pay.
+    /// Bounds how much of its chain a gateway must fetch again after a crash. After a power cut everywhere, all of
+    /// them do so at once, before any can pay.
     private static final long FLUSH_MILLIS = 4000;
 
     /// The additions of one write, which share one future.
@@ -296,12 +296,13 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     /// Like [#backUp], into a folder inside the store that takes the place of the last one. It costs next to no
     /// time or space, and is there to be copied elsewhere.
     public CompletableFuture<Path> snapshot() {
-        Path target = folder.resolve("snapshot");
+        Path target = folder.resolve(Snapshots.IDS);
         var done = new CompletableFuture<Void>();
         later(done, () -> {
-            Folders.delete(target);
             try {
-                Backups.write(folder, target, table, evidence());
+                Path draft = Snapshots.draftOf(target);
+                Backups.write(folder, draft, table, evidence());
+                Snapshots.publish(draft, target);
             } catch (RocksDBException | DamagedIndexException e) {
                 throw new IOException("cannot make a snapshot: " + e.getMessage(), e);
             }

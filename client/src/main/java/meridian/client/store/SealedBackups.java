@@ -3,24 +3,28 @@ package meridian.client.store;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import meridian.client.store.BackupShelf.Claim;
+import meridian.client.store.GatewayName.Maker;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Hash;
-import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.port.ObjectStoreException;
@@ -33,116 +37,171 @@ public final class SealedBackups {
     /// A gateway renews its backup well within this time, so an older one has no user.
     public static final Duration UNUSED_AFTER = BackupShelf.UNUSED_AFTER;
 
+    private static final System.Logger LOG = System.getLogger(SealedBackups.class.getName());
+
     /// Each download has threads and buffers, and one bad disk can strike all the banks of a process.
     private static final Semaphore RESTORES = new Semaphore(8);
 
-    /// A backup in the store.
+    /// A backup in the store. Its messages and parties are the bank's own whoever lists them, since each piece proves
+    /// itself. All else that it says counts only if the list is authentic, so any other has an unknown maker.
     ///
-    /// @param isOfThisPlace whether this gateway has made it, or one that had its settings
     /// @param origin and `reach` are as they were [stored][#store]
-    /// @param unused since a gateway last showed that it needs it
-    public record Stored(String name, boolean isOfThisPlace, long origin, long reach, long bytes, Duration unused) {}
+    /// @param unused since a gateway last showed that it needs it, by the two gateways' clocks
+    public record Stored(String name, Maker maker, long origin, long reach, long bytes, Duration unused) {}
 
     /// Says which backups the one that was just stored makes needless.
     @FunctionalInterface
     public interface Succession {
-        /// Whether the other may go.
-        boolean ends(Stored other, boolean isOfThisProcess);
+        /// Whether the other may go. It may only if the new one has all that is still needed of it.
+        ///
+        /// @param watched for how long this process has seen it there, which no wrong clock lengthens
+        boolean ends(Stored other, boolean isOfThisProcess, Duration watched);
     }
+
+    /// Backups of which each has all that is still needed of the earlier ones.
+    public record Run(long id) {
+        public static Run begin() {
+            return new Run(BackupShelf.newRun());
+        }
+    }
+
+    /// A backup that is wanted, and could not be read whole.
+    ///
+    /// @param mayBeUnfinished whether the store lists none of what is missing, as while it is made or replaced
+    public record Gap(String why, boolean mayBeUnfinished) {}
 
     /// How far a download is.
     public record Progress(long bytes, long ofBytes) {}
 
-    /// Takes the files of a backup.
-    @FunctionalInterface
+    /// Takes the files of backups.
     public interface Taker {
-        /// If the backup is not whole, the folder has only the files that are.
-        void take(Stored backup, Path folder, boolean isWhole) throws IOException;
+        /// If not, it is not shown the earlier ones of that run either.
+        boolean wants(Stored backup);
+
+        /// The folder has those of its files that are sound. Returns the names of any that it cannot use.
+        List<String> take(Stored backup, Path folder) throws IOException;
+
+        /// It has taken all that this backup and the `earlier` ones can give.
+        void hasAllOf(Stored backup, List<String> earlier) throws IOException, ObjectStoreException;
     }
 
     private final BackupShelf shelf;
     private final Path data;
-    private final long place;
-    private final Supplier<List<Hash>> secrets;
+    private final GatewayName name;
     private final LastBackup lastBackup;
+    private final Vigil listed;
+    private final Vigil unread;
+
+    /// Those that a later one of their run has followed, and that nobody renews. A store may keep any number.
+    private final Map<String, Stored> followed = new ConcurrentHashMap<>();
+
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private volatile @Nullable BackupUploads uploads;
-    private Succession succession = (_, _) -> false;
+    private Succession succession = (_, _, _) -> false;
+    private final Set<String> swept = new HashSet<>();
     private volatile @Nullable BackupDownload download;
     private volatile long downloadBytes;
 
-    /// @param place the same for a gateway that has lost its disk, and another for its twin
-    /// @param secrets the bank's. The first encrypts, and all decrypt
-    SealedBackups(BackupShelf shelf, Path data, long place, Supplier<List<Hash>> secrets) {
+    SealedBackups(BackupShelf shelf, Path data, GatewayName name) {
         this.shelf = shelf;
         this.data = data;
-        this.place = place;
-        this.secrets = secrets;
+        this.name = name;
         lastBackup = LastBackup.in(data, shelf.series());
+        listed = shelf.newVigil();
+        unread = shelf.newVigil();
     }
 
-    /// In a folder that the operator vouches for, as for any backup by hand. So the key that signs is no secret.
+    /// In the folder of a backup by hand. The key that signs is no secret, so a signature is only a checksum.
     ///
     /// @param data a folder for its notes
+    /// @param secrets the bank's. The first encrypts, and all decrypt
     public static SealedBackups byHand(
             Path folder,
             BackupSeries series,
             Hash ledger,
             int bank,
             Path data,
-            long place,
+            GatewayName name,
             Supplier<List<Hash>> secrets) {
         var owner = new BackupOwner(new SigningDomain(ledger, Ed25519.SCHEME), bank, 0);
         Signer key = Ed25519.SCHEME.signer(Hash.ZERO.encoded());
-        var shelf = new BackupShelf(FolderStore.madeOnDemand(folder), series, owner, () -> key, InstantSource.system());
-        return new SealedBackups(shelf, data, place, secrets);
+        var shelf = new BackupShelf(FolderStore.madeOnDemand(folder), owner, () -> key, InstantSource.system());
+        return new SealedBackups(shelf.of(series, new BackupSecrets(secrets)), data, name);
     }
 
-    /// A gateway's folder and role, which it still has when it has lost its disk, and its twin has not.
-    public static long placeOf(Path data, boolean isSpare) {
-        String folder = data.toAbsolutePath().normalize().toString();
-        return Sha256.of("backup-place/1", out -> out.text(folder).bool(isSpare))
-                .a();
-    }
-
-    /// Reads every piece of every backup.
-    public void requireWhole() throws IOException, ObjectStoreException {
-        Map<String, Manifest> all = shelf.trusted();
-        if (all.size() < shelf.manifests().size()
-                || (all.isEmpty() && !shelf.pieces().isEmpty())) throw new IOException("its list of files is damaged");
-        for (Manifest manifest : all.values()) {
-            PieceCipher cipher = cipherOf(manifest);
+    /// Reads every piece of every backup, and says whether there is any.
+    public boolean requireWhole() throws IOException, ObjectStoreException {
+        List<String> all = shelf.manifests();
+        if (all.isEmpty() && !shelf.pieces().isEmpty())
+            throw new IOException("the list of " + shelf.series().label() + " is missing");
+        for (String each : all) {
+            Manifest.Signed signed = shelf.read(each).signed();
+            if (signed == null || !shelf.isSigned(signed)) throw new IOException(shelf.pathOf(each) + " is damaged");
+            PieceCipher cipher = shelf.secrets().cipherOf(signed.manifest());
             if (cipher == null) throw new IOException("it is encrypted with a salt secret that is not here");
-            for (Manifest.Piece piece : manifest.pieces()) {
+            for (Manifest.Piece piece : signed.manifest().pieces()) {
                 if (!shelf.fetch(piece, cipher, (_, _) -> {})) throw new IOException(piece.file() + " is damaged");
             }
         }
+        return !all.isEmpty();
     }
 
-    /// Those that the bank has vouched for, whole or not.
-    public List<Stored> list() throws ObjectStoreException {
-        return shelf.trusted().entrySet().stream()
-                .map(each -> storedOf(each.getKey(), each.getValue()))
-                .toList();
+    /// Whether the store lists no backup, not even one that cannot be read.
+    public boolean isEmpty() throws ObjectStoreException {
+        return shelf.manifests().isEmpty();
     }
 
-    /// Stores the files of a folder, and returns the backup's name once it is whole. Call [#tidy] next.
+    /// The newest of each run, whole or not.
+    public List<Stored> newest() throws ObjectStoreException {
+        var found = new ArrayList<Stored>();
+        for (List<String> run : shelf.runs()) {
+            for (String each : run) {
+                Stored backup = read(each);
+                if (backup == null) continue;
+                found.add(backup);
+                break;
+            }
+        }
+        return found;
+    }
+
+    /// The origins of those that have these names.
+    public Set<Long> originsOf(Predicate<String> names) throws ObjectStoreException {
+        var origins = new HashSet<Long>();
+        var all = new HashSet<String>();
+        for (List<String> run : shelf.runs()) {
+            all.addAll(run);
+            for (String each : run.stream().filter(names).toList()) {
+                Stored backup = followed.containsKey(each) ? followed.get(each) : read(each);
+                if (backup == null) continue;
+                if (!each.equals(run.getFirst())) followed.put(each, backup);
+                origins.add(backup.origin());
+            }
+        }
+        followed.keySet().retainAll(all);
+        return origins;
+    }
+
+    /// Stores the files of a folder, and returns the backup's name once all of it has been read back. Call [#tidy]
+    /// next.
     ///
     /// @throws meridian.client.core.port.GatewayStore.DamagedIndexException if a table file fails its checksum
-    public String store(Path folder, long origin, long reach, Succession ending)
+    public String store(Path folder, Run run, long origin, long reach, Succession ending)
             throws IOException, ObjectStoreException, InterruptedException {
         succession = ending;
-        BackupUploads current = uploadsWith(new PieceCipher(secrets.get().getFirst()));
-        var summary = new SealedSummary(shelf.owner().bank(), current.cipher().id(), place, origin, reach);
+        BackupUploads current = uploadsWith(shelf.secrets().present());
+        var summary = new SealedSummary(shelf.owner().bank(), current.cipher().id(), name.place(), origin, reach);
         var manifest = new Manifest(summary, shelf.owner().restartEpoch(), shelf.nowMillis(), current.describe(folder));
-        String name = current.upload(manifest, folder);
+        String stored = current.upload(manifest, folder, run.id());
         if (shelf.series() == BackupSeries.TABLES) lastBackup.write(manifest);
-        return name;
+        return stored;
     }
 
     /// Removes what the backup of this name has made needless.
-    public void tidy(String name) throws ObjectStoreException {
-        requireNonNull(uploads).tidy(name);
+    public void tidy(String stored) throws ObjectStoreException {
+        swept.clear();
+        requireNonNull(uploads).tidy(stored);
+        listed.keepOnly(swept);
     }
 
     /// What the backup under way has yet to store.
@@ -151,12 +210,17 @@ public final class SealedBackups {
         return current == null ? 0 : current.pendingBytes();
     }
 
-    /// Fetches the best of the whole backups that are `wanted` into a folder, or returns null if there is none.
+    /// Fetches the best of the whole backups that the payment key in use has signed and that are `wanted` into a
+    /// folder, or returns null if there is none.
     ///
     /// @param patience how long to wait for a store that brings next to nothing
     public @Nullable Stored fetchBest(
             Path folder, Predicate<Stored> wanted, Comparator<Stored> worth, Duration patience)
             throws IOException, ObjectStoreException, InterruptedException {
+        // Banks take no turns at waiting for a store that hangs, or has nothing for them.
+        if (new BackupDownload(shelf, folder)
+                .watch(() -> best(Set.of(), wanted, worth), patience, closed)
+                .isEmpty()) return null;
         RESTORES.acquire();
         var fetching = new BackupDownload(shelf, folder);
         try {
@@ -165,7 +229,7 @@ public final class SealedBackups {
                     .orElse(null);
             if (fetched == null) return null;
             lastBackup.write(fetched);
-            return storedOf("", fetched);
+            return storedOf("", fetched, true);
         } finally {
             download = null;
             downloadBytes = 0;
@@ -182,29 +246,67 @@ public final class SealedBackups {
                 : new Progress(Math.min(current.fetchedBytes(), allBytes), allBytes);
     }
 
-    /// Fetches each backup that is `wanted` into a folder in turn, and says whether it had the secrets for all.
-    public boolean fetchEach(Path folder, Predicate<Stored> wanted, Taker taker, Duration patience)
-            throws IOException, ObjectStoreException {
-        boolean hasSecrets = true;
-        for (Map.Entry<String, Manifest> each : shelf.trusted().entrySet()) {
-            Manifest manifest = each.getValue();
-            Stored backup = storedOf(each.getKey(), manifest);
-            if (!wanted.test(backup)) continue;
-            PieceCipher cipher = cipherOf(manifest);
-            hasSecrets &= cipher != null;
-            if (cipher == null) continue;
-            try {
-                var fetching = new BackupDownload(shelf, folder);
-                Set<Hash> wrong = fetching.watch(() -> fetching.fetch(manifest, cipher, null), patience, closed);
-                for (Manifest.File file : manifest.files()) {
-                    if (file.hashes().stream().anyMatch(wrong::contains)) Files.delete(folder.resolve(file.name()));
+    /// Fetches into a folder, in turn, the newest backup of each run that is wanted, and the one before any that is
+    /// not whole. Returns what it could not read, which is worth another try.
+    public List<Gap> fetchEach(Path folder, Taker taker, Duration patience) throws IOException, ObjectStoreException {
+        var gaps = new ArrayList<Gap>();
+        List<List<String>> runs = shelf.runs();
+        unread.keepOnly(runs.stream().flatMap(List::stream).toList());
+        for (List<String> run : runs) {
+            for (int i = 0; i < run.size(); i++) {
+                String each = run.get(i);
+                Manifest.Signed signed = shelf.read(each).signed();
+                if (signed == null) {
+                    if (shelf.manifests().contains(each))
+                        gaps.add(new Gap(shelf.pathOf(each) + " is unreadable", false));
+                    else gaps.add(new Gap(shelf.pathOf(each) + " has gone", true));
+                    continue;
                 }
-                taker.take(backup, folder, wrong.isEmpty());
-            } finally {
-                Folders.delete(folder);
+                Stored backup = storedOf(each, signed);
+                if (!taker.wants(backup)) break;
+                PieceCipher cipher = shelf.secrets().cipherOf(signed.manifest());
+                Gap gap = cipher == null
+                        ? new Gap(shelf.pathOf(each) + " needs a salt secret that is not here", false)
+                        : fetch(backup, BackupSecrets.unsealed(signed.manifest()), cipher, folder, taker, patience);
+                if (gap == null) {
+                    unread.end(each);
+                    // Damage may have taken a file off a list that is not authentic.
+                    boolean hasEarlier = shelf.isAuthentic(signed);
+                    taker.hasAllOf(backup, hasEarlier ? run.subList(i + 1, run.size()) : List.of());
+                    if (hasEarlier) break;
+                } else if (cipher != null && unread.of(each).compareTo(BackupShelf.UNREAD_KEPT) > 0) {
+                    LOG.log(gap.mayBeUnfinished ? Level.INFO : Level.ERROR, "a backup is given up: " + gap.why);
+                    taker.hasAllOf(backup, List.of());
+                } else {
+                    gaps.add(gap);
+                }
             }
         }
-        return hasSecrets;
+        return gaps;
+    }
+
+    /// Null if all of it was taken.
+    private @Nullable Gap fetch(
+            Stored backup, Manifest manifest, PieceCipher cipher, Path folder, Taker taker, Duration patience)
+            throws IOException, ObjectStoreException {
+        try {
+            var fetching = new BackupDownload(shelf, folder);
+            Set<Hash> wrong = fetching.watch(() -> fetching.fetch(manifest, cipher, null), patience, closed);
+            var lacking = new ArrayList<String>();
+            for (Manifest.File file : manifest.files()) {
+                if (file.hashes().stream().noneMatch(wrong::contains)) continue;
+                Files.deleteIfExists(folder.resolve(file.name()));
+                lacking.add(file.name());
+            }
+            List<String> unusable = taker.take(backup, folder);
+            lacking.addAll(unusable);
+            if (lacking.isEmpty()) return null;
+            return new Gap(
+                    lacking + " of " + shelf.pathOf(backup.name()) + " cannot be read",
+                    unusable.isEmpty() && Collections.disjoint(wrong, shelf.pieces()));
+        } finally {
+            Folders.delete(folder);
+        }
     }
 
     /// A download that is under way fails, and the next process resumes it.
@@ -217,32 +319,23 @@ public final class SealedBackups {
         var claims = new ArrayList<Claim>();
         try {
             return fetching.fetchBest(
-                    spoilt -> best(spoilt, wanted, worth), manifest -> requireNonNull(cipherOf(manifest)), claims);
+                    spoilt -> best(spoilt, wanted, worth),
+                    manifest -> requireNonNull(shelf.secrets().cipherOf(manifest)),
+                    claims);
         } finally {
-            claims.forEach(this::withdraw);
+            // One that stays goes like the backup that it is a copy of.
+            claims.forEach(claim -> shelf.tryToWithdraw(claim.name()));
         }
     }
 
     private Optional<Manifest> best(Set<Hash> spoilt, Predicate<Stored> wanted, Comparator<Stored> worth)
             throws ObjectStoreException {
-        List<Manifest> all = List.copyOf(shelf.trusted().values());
-        if (all.isEmpty()) return Optional.empty();
-        Set<Hash> usable = shelf.pieces();
-        usable.removeAll(spoilt);
-        Optional<Manifest> best = all.stream()
-                .filter(each -> cipherOf(each) != null && usable.containsAll(each.hashes()))
-                .filter(each -> wanted.test(storedOf("", each)))
-                .max(Comparator.comparing(each -> storedOf("", each), worth));
+        Optional<Manifest> best = shelf.bestWhole(
+                spoilt,
+                each -> shelf.secrets().cipherOf(each) != null && wanted.test(storedOf("", each, true)),
+                Comparator.comparing(each -> storedOf("", each, true), worth));
         downloadBytes = best.map(Manifest::sizeBytes).orElse(0L);
         return best;
-    }
-
-    private void withdraw(Claim claim) {
-        try {
-            shelf.withdraw(claim.name());
-        } catch (ObjectStoreException _) {
-            // It goes like the backup that it is a copy of.
-        }
     }
 
     private BackupUploads uploadsWith(PieceCipher cipher) {
@@ -250,29 +343,31 @@ public final class SealedBackups {
         if (current != null && current.cipher().equals(cipher)) return current;
         Manifest kept = lastBackup.read();
         boolean fits = kept != null && kept.summary() instanceof SealedSummary of && of.secret() == cipher.id();
-        current = new BackupUploads(
-                shelf,
-                cipher,
-                data,
-                fits ? kept : null,
-                (name, other, isOwn, _) -> succession.ends(storedOf(name, other), isOwn));
+        current = new BackupUploads(shelf, cipher, data, fits ? kept : null, (each, other, isOwn, _) -> {
+            swept.add(each);
+            return succession.ends(storedOf(each, other), isOwn, listed.of(each));
+        });
         uploads = current;
         return current;
     }
 
-    private @Nullable PieceCipher cipherOf(Manifest manifest) {
-        long wanted = ((SealedSummary) manifest.summary()).secret();
-        return secrets.get().stream()
-                .map(PieceCipher::new)
-                .filter(cipher -> cipher.id() == wanted)
-                .findFirst()
-                .orElse(null);
+    private @Nullable Stored read(String stored) throws ObjectStoreException {
+        Manifest.Signed signed = shelf.read(stored).signed();
+        return signed == null ? null : storedOf(stored, signed);
     }
 
-    private Stored storedOf(String name, Manifest manifest) {
+    private Stored storedOf(String stored, Manifest.Signed signed) {
+        return storedOf(stored, signed.manifest(), shelf.isAuthentic(signed));
+    }
+
+    private Stored storedOf(String stored, Manifest manifest, boolean isAuthentic) {
         var summary = (SealedSummary) manifest.summary();
-        Duration unused = Duration.ofMillis(shelf.nowMillis() - manifest.timeMillis());
         return new Stored(
-                name, summary.place() == place, summary.origin(), summary.reach(), manifest.sizeBytes(), unused);
+                stored,
+                isAuthentic ? name.makerOf(summary.place()) : Maker.UNKNOWN,
+                summary.origin(),
+                summary.reach(),
+                manifest.sizeBytes(),
+                Duration.ofMillis(shelf.nowMillis() - manifest.timeMillis()));
     }
 }

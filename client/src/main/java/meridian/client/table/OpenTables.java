@@ -216,14 +216,17 @@ final class OpenTables implements Tables, AutoCloseable {
         });
     }
 
-    /// Links its files, as of now, into a folder that must not exist.
-    void copyTo(Path folder) {
-        var _ = use(_ -> {
+    /// Links its files, as of now, into a folder that must not exist. A failure may be the copy's, so it ends nothing.
+    void copyTo(Path folder) throws RocksDBException {
+        using.readLock().lock();
+        try {
+            requireOpen();
             try (Checkpoint checkpoint = Checkpoint.create(db)) {
                 checkpoint.createCheckpoint(folder.toString());
             }
-            return folder;
-        });
+        } finally {
+            using.readLock().unlock();
+        }
     }
 
     /// Leaves no trace of a table's rows in any file.

@@ -110,9 +110,10 @@ record Salvage(Path store) {
         return left;
     }
 
-    /// Copies only the parties of another store's files, which stay. Says whether all of them could be read.
+    /// Copies only the parties and the mirror of another store's files, which stay. Says whether all of them could be
+    /// read.
     static boolean bringPartiesInto(Tables next, Path other) throws IOException, RocksDBException {
-        var copy = new Copy(next, Set.of(Table.PARTIES), false, true);
+        var copy = new Copy(next, Set.of(Table.PARTIES, Table.MIRROR), false, true);
         boolean isRead = true;
         for (Path file : filesIn(other, "*.{sst,log}")) isRead &= copy.of(file);
         if (copy.finish() && !next.sync().join()) throw new IOException("cannot save the parties of " + other);

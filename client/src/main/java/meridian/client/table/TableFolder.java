@@ -14,14 +14,16 @@ import meridian.client.UnavailableException;
 import meridian.client.store.Chores;
 import meridian.client.store.DiskFaults;
 import meridian.client.store.RocksOwner;
+import meridian.client.store.RocksResources;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /// A bank's store in a folder, and its one rule for faults. After a passing error it keeps every file, and opens again
-/// at its next use. After damage it begins anew, with every logged row that can still be read. It has no file until its
-/// first use. Any thread may call it, and may have to wait for the disk.
+/// at its next use. After damage it begins anew, with every logged row that can still be read. It has no file until
+/// its first use. Any thread may call it, and may have to wait for the disk.
 public final class TableFolder implements Tables.Source, AutoCloseable {
     private static final System.Logger LOG = System.getLogger(TableFolder.class.getName());
     private static final Duration FIRST_SALVAGE_PAUSE = Duration.ofSeconds(1);
@@ -68,17 +70,41 @@ public final class TableFolder implements Tables.Source, AutoCloseable {
     }
 
     /// Links its files, as of now, into a folder that must not exist. A running RocksDB never reads its list of files,
-    /// so the copy is opened. If that is damaged, so is the store.
+    /// so the copy is opened. If that fails, the fault may be the copy's alone, so the store is only opened again,
+    /// which shows any damage of its own.
     ///
     /// @param isWhole says whether the copy has all that was written before this call
     public void copyTo(Tables opening, Path copy, Predicate<Tables> isWhole) {
         var tables = (OpenTables) opening;
-        tables.copyTo(copy);
-        try (var copied = new OpenTables(copy, true)) {
-            if (!isWhole.test(copied)) throw new RocksDBException("its list of files has lost its end");
+        try {
+            tables.copyTo(copy);
+            try (var copied = new OpenTables(copy, true)) {
+                if (isWhole.test(copied)) return;
+            }
         } catch (RocksDBException e) {
-            if (DiskFaults.isDamage(e)) tables.fail(e);
+            String why = "a copy of it has failed";
+            if (DiskFaults.isDamage(e))
+                tables.fail(new RocksDBException(why, new Status(Status.Code.TryAgain, Status.SubCode.None, why)));
             throw unavailable(e);
+        }
+        var damage = new RocksDBException("its list of files has lost its end");
+        tables.fail(damage);
+        throw unavailable(damage);
+    }
+
+    /// What is done with the tables of a copy.
+    @FunctionalInterface
+    public interface Reading<T> {
+        T of(Tables copy) throws IOException;
+    }
+
+    /// Reads a [copy][#copyTo], and neither changes nor mends it.
+    public static <T> T read(Path copy, Reading<T> reading) throws IOException {
+        RocksResources.requireLibrary();
+        try (var copied = new OpenTables(copy, true)) {
+            return reading.of(copied);
+        } catch (RocksDBException e) {
+            throw new IOException("cannot open " + copy + ": " + e.getMessage(), e);
         }
     }
 
@@ -118,13 +144,14 @@ public final class TableFolder implements Tables.Source, AutoCloseable {
         salvageSoon(tables);
     }
 
-    /// Adds the parties in whatever files another store has left in a folder, and syncs them.
-    public static void copyParties(Path other, Tables opening) throws IOException {
+    /// Adds the parties and the mirror's rows in whatever files another store has left in a folder, and syncs them.
+    public void takeLoggedRowsOf(Path other, Tables opening) throws IOException {
         try {
             if (!Salvage.bringPartiesInto(opening, other)) throw new IOException("cannot read all of " + other);
         } catch (RocksDBException e) {
             throw new IOException(e);
         }
+        onLateRows.run();
     }
 
     @Override

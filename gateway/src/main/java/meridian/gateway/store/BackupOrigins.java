@@ -5,11 +5,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import meridian.client.store.SealedBackups;
-import meridian.client.store.SealedBackups.Stored;
 import meridian.client.table.Table;
 import meridian.client.table.TableChanges;
 import meridian.client.table.Tables;
@@ -19,7 +17,7 @@ import meridian.protocol.wire.Writer;
 /// before it is copied. So a store that is older than a backup, or was begun anew, lacks that number.
 record BackupOrigins(Tables tables) {
     private static final byte[] PREFIX = "origin-".getBytes(US_ASCII);
-    /// A backup that an earlier payment key has signed is not listed, and is removed well within this time.
+    /// A backup that is under way may not be listed yet. One whose origin is forgotten is only fetched again.
     private static final long UNLISTED_KEPT_MS = 2 * SealedBackups.UNUSED_AFTER.toMillis();
 
     boolean has(long origin) {
@@ -36,9 +34,9 @@ record BackupOrigins(Tables tables) {
     }
 
     /// Returns that of the next backup, and forgets those of backups that are gone.
-    long addNew(List<Stored> listed) {
+    long addNew(Set<Long> listed) {
         Map<Long, Long> unlisted = timesByOrigin();
-        listed.forEach(backup -> unlisted.remove(backup.origin()));
+        listed.forEach(unlisted::remove);
         var gone = new TableChanges();
         unlisted.forEach((origin, notedMs) -> {
             if (System.currentTimeMillis() - notedMs > UNLISTED_KEPT_MS) gone.delete(Table.POSITIONS, keyOf(origin));

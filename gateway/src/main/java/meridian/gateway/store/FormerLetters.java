@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,12 +28,13 @@ import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
 
-/// The messages that earlier releases kept, each in a file or in an object of the backup store. One that has run out is
-/// still left as such a file, so that the operator can give it back. Every call may block.
+/// The messages that earlier releases kept, each in a file or in an object of the backup store. One that has run out
+/// is still left as such a file, so that the operator can give it back. Every call may block.
 ///
 /// @param folder of the files
 /// @param shelf the folder of the objects
-record FormerLetters(Path folder, ObjectStore store, String shelf, SaltKeys keys) {
+/// @param isSound checks a message against its ref, since a file has no checksum
+record FormerLetters(Path folder, ObjectStore store, String shelf, SaltKeys keys, BiPredicate<Item, byte[]> isSound) {
     private static final System.Logger LOG = System.getLogger(FormerLetters.class.getName());
     private static final Pattern NAME =
             Pattern.compile("(TO|PAID|FROM)-([0-9]{1,5})-([0-9]{1,18})-MRD([0-9a-f]{16})([0-9a-f]{16})(\\.ended)?");
@@ -56,17 +58,21 @@ record FormerLetters(Path folder, ObjectStore store, String shelf, SaltKeys keys
             if (file.toString().endsWith(".ended")) {
                 rows.end(item, nowMs);
             } else if (rows.letterOf(item) == null) {
+                if (!isSound.test(item, letter)) leaveToOperator(file);
+                else if (rows.has(nameOf(item))) rows.put(item, letter);
                 // A stop may have left the file of a message that ended a moment later.
-                if (letter.length > 0 && rows.has(nameOf(item))) rows.put(item, letter);
-                else if (letter.length > 0) rows.putBack(item, letter);
-                // An unreadable one is the operator's.
-                else Files.move(file, file.resolveSibling(file.getFileName() + ".unreadable"), ATOMIC_MOVE);
+                else rows.putBack(item, letter);
             }
         }
         if (!rows.tables().sync().join()) throw new IOException("cannot save the messages of " + folder);
         for (Path file : files) Files.deleteIfExists(file);
         DurableFiles.sync(folder);
         return true;
+    }
+
+    private static void leaveToOperator(Path file) throws IOException {
+        LOG.log(Level.ERROR, file + " is damaged, so its message takes another copy or a resend");
+        Files.move(file, file.resolveSibling(file.getFileName() + ".unreadable"), ATOMIC_MOVE);
     }
 
     /// Copies the objects into the store, and returns the names of those that may go once a backup has them.

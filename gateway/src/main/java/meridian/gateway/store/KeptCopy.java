@@ -3,21 +3,25 @@ package meridian.gateway.store;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import meridian.client.post.Letter;
 import meridian.gateway.store.KeptRows.NumberedMark;
 import meridian.gateway.store.Spool.Item;
 import meridian.gateway.store.Spool.Mark;
+import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import meridian.transport.process.SecretFiles;
+import org.jspecify.annotations.Nullable;
 
 /// The [KeptRows] as the files of a backup. The messages of each few minutes have a file of their own, so that those
 /// which go on waiting are stored only once.
@@ -26,6 +30,14 @@ record KeptCopy(Path folder) {
     private static final String LETTERS = "letters-";
     private static final long SPAN_MS = Duration.ofMinutes(10).toMillis();
     private static final int WRITTEN_AT_ONCE_BYTES = 1 << 20;
+
+    /// More than an item has.
+    private static final int ITEM_BYTES = 128;
+
+    /// What a copy has beside its messages.
+    ///
+    /// @param unusable the names of the files that are not what they should be
+    record Contents(@Nullable NumberedMark mark, List<String> unusable) {}
 
     /// Says whether there is anything.
     boolean write(KeptRows rows) throws IOException {
@@ -45,30 +57,44 @@ record KeptCopy(Path folder) {
         return spans.span >= 0 || mark != null;
     }
 
-    /// Puts back those that are `wanted`, and says whether any was missing.
-    boolean readLettersInto(KeptRows rows, Predicate<Item> wanted) throws IOException {
+    /// Shows each message in turn, since a file may be larger than the heap. A file of an unknown name may have
+    /// messages too.
+    Contents read(BiConsumer<Item, byte[]> each) throws IOException {
         List<Path> files;
         try (Stream<Path> all = Files.list(folder)) {
-            files = all.filter(file -> file.getFileName().toString().startsWith(LETTERS))
-                    .toList();
+            files = all.sorted().toList();
         }
-        boolean wasMissing = false;
+        NumberedMark mark = null;
+        var unusable = new ArrayList<String>();
         for (Path file : files) {
-            for (var in = new Reader(Files.readAllBytes(file)); in.remaining() > 0; ) {
-                byte[] letter = in.bytes(Letter.MAX_BYTES);
-                Item item = KeptRows.readItem(in, letter.length);
-                if (wanted.test(item)) wasMissing |= rows.putBack(item, letter);
+            try (var in = new BufferedInputStream(Files.newInputStream(file))) {
+                if (file.endsWith(MARK)) mark = Reader.decode(in.readNBytes(ITEM_BYTES), KeptCopy::readMark);
+                else readLetters(in, each);
+            } catch (MalformedException _) {
+                unusable.add(file.getFileName().toString());
             }
         }
-        return wasMissing;
+        return new Contents(mark, unusable);
     }
 
-    void readMarkInto(KeptRows rows) throws IOException {
-        if (Files.notExists(folder.resolve(MARK))) return;
-        rows.putBack(Reader.decode(Files.readAllBytes(folder.resolve(MARK)), in -> {
-            var mark = new Mark(in.u64(), in.u32(), in.u32());
-            return new NumberedMark(in.u64(), mark);
-        }));
+    private static NumberedMark readMark(Reader in) {
+        var mark = new Mark(in.u64(), in.u32(), in.u32());
+        return new NumberedMark(in.u64(), mark);
+    }
+
+    private static void readLetters(BufferedInputStream in, BiConsumer<Item, byte[]> each) throws IOException {
+        for (byte[] head; (head = in.readNBytes(Integer.BYTES)).length > 0; ) {
+            int length = new Reader(head).u32();
+            MalformedException.require(length <= Letter.MAX_BYTES, "a message is too long");
+            byte[] letter = in.readNBytes(length);
+            in.mark(ITEM_BYTES);
+            byte[] ahead = in.readNBytes(ITEM_BYTES);
+            var rest = new Reader(ahead);
+            Item item = KeptRows.readItem(rest, letter.length);
+            in.reset();
+            in.skipNBytes(ahead.length - rest.remaining());
+            each.accept(item, letter);
+        }
     }
 
     /// It is given the messages in the order of their times.

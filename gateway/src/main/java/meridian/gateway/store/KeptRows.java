@@ -3,6 +3,7 @@ package meridian.gateway.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +31,7 @@ public record KeptRows(Tables tables, long owner) {
     private static final int ENDED = 'e';
     private static final int MARK = 'm';
     private static final int NOTE = 'n';
+    private static final int LINE = 'o';
     private static final int PREFIX_BYTES = Long.BYTES + 1;
 
     /// A mark, and its place among the others.
@@ -39,8 +41,19 @@ public record KeptRows(Tables tables, long owner) {
         return Sha256.of("kept-owner/1", out -> out.put(ledger).u16(bank)).a();
     }
 
-    /// Shows each message that has not ended, the oldest first.
+    /// Shows each message that has not ended, the oldest first. It writes nothing.
     public void forEachLetter(BiConsumer<Item, byte[]> each) {
+        var _ = scanLetters(each);
+    }
+
+    public List<Item> items() {
+        var items = new ArrayList<Item>();
+        tables.write(scanLetters((item, _) -> items.add(item)));
+        return items;
+    }
+
+    /// Returns the deletion of those that have ended.
+    private TableChanges scanLetters(BiConsumer<Item, byte[]> each) {
         var ended = new TableChanges();
         tables.scanUnder(Table.KEPT, prefix(LETTER).toBytes(), (key, letter) -> {
             Item item = Reader.decode(suffixOf(key), in -> readItem(in, letter.length));
@@ -48,13 +61,7 @@ public record KeptRows(Tables tables, long owner) {
             else each.accept(item, letter);
             return true;
         });
-        tables.write(ended);
-    }
-
-    public List<Item> items() {
-        var items = new ArrayList<Item>();
-        forEachLetter((item, _) -> items.add(item));
-        return items;
+        return ended;
     }
 
     public byte @Nullable [] letterOf(Item item) {
@@ -104,6 +111,16 @@ public record KeptRows(Tables tables, long owner) {
 
     void putBack(NumberedMark mark) {
         tables.write(new TableChanges().put(Table.KEPT, keyOfMark(mark), mark.mark.encoded()));
+    }
+
+    /// A random number that stands for this store in its backups. It is drawn at the first call.
+    long line() {
+        var lines = new ArrayList<Long>();
+        tables.scanUnder(Table.KEPT, prefix(LINE).toBytes(), (key, _) -> lines.add(numberIn(suffixOf(key))));
+        if (!lines.isEmpty()) return lines.getFirst();
+        long drawn = new SecureRandom().nextLong();
+        tables.write(new TableChanges().put(Table.KEPT, prefix(LINE).i64(drawn).toBytes(), new byte[0]));
+        return drawn;
     }
 
     /// Whether this has been [noted][#note].

@@ -7,12 +7,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.host.BankStore;
@@ -76,7 +78,11 @@ public final class StoreKeeper implements StoreUpkeep {
     private final SealedBackups tableSeries;
     private final TableBackups tableBackups;
     private final BackupRound storing;
+
+    /// Each life waits for it, so it calls the backup store only with a limit on its patience.
     private final BackupRound preparing;
+
+    private final BackupRound gathering;
     private final AtomicLong sentRunOut = new AtomicLong();
     private final AtomicLong receivedRunOut = new AtomicLong();
     private final AtomicLong secondCredits = new AtomicLong();
@@ -98,7 +104,11 @@ public final class StoreKeeper implements StoreUpkeep {
                 () -> gateway.roster().nodes(Role.CORE).stream().map(Node::name).toList());
         spool = new StoredSpool(store.reader().loop(), tables, owner, this);
         formerLetters = new FormerLetters(
-                data.resolve("letters.1-" + store.whose()), settings.store(), "letters/" + store.whose(), keys);
+                data.resolve("letters.1-" + store.whose()),
+                settings.store(),
+                "letters/" + store.whose(),
+                keys,
+                new StoredNotices(gateway.bank())::isSound);
         formerCredits = new FormerCredits(data, store.whose(), tables, owner);
         Supplier<List<Hash>> secrets = backupSecretsOf(keys);
         kept = new KeptBackups(
@@ -107,11 +117,13 @@ public final class StoreKeeper implements StoreUpkeep {
                 spool::rows,
                 tables::mayExist,
                 data.resolve("backing-up-kept"),
-                this::lettersCame);
+                this::lettersCame,
+                System::nanoTime);
         tableSeries = hosted.sealedBackups(BackupSeries.TABLES, secrets);
-        tableBackups = new TableBackups(tableSeries, tables);
+        tableBackups = new TableBackups(tableSeries, tables, System::nanoTime);
         storing = new BackupRound("the credits of " + data);
         preparing = new BackupRound("the credits of " + data);
+        gathering = new BackupRound("the parties of " + data);
         store.beforeAStop(this::leaveFormerFiles);
         HOSTED.add(gateway.bank());
     }
@@ -134,6 +146,9 @@ public final class StoreKeeper implements StoreUpkeep {
         if (formerCredits.mayExist()) user.use();
         preparing.execute(this::resume);
         preparing.repeat(settings.interval(), this::restoreWhatIsMissing);
+        gathering.repeat(settings.interval(), () -> {
+            if (user.seen().hasCaughtUp()) tableBackups.takeInStrays();
+        });
         storing.repeat(settings.interval(), () -> {
             if (user.isUsed() && user.seen().height() > 0) tableBackups.backUp();
         });
@@ -155,12 +170,12 @@ public final class StoreKeeper implements StoreUpkeep {
 
     /// The worse of both series. It has no height.
     public BackupStatus backupStatus() {
-        String problem = storing.problem();
+        String problem = Stream.of(storing.problem(), kept.problem(), gathering.problem(), tableBackups.problem())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
         return new BackupStatus(
-                Collections.max(List.of(storing.age(), kept.round().age())),
-                0,
-                tableSeries.pendingBytes(),
-                problem != null ? problem : kept.round().problem());
+                Collections.max(List.of(storing.age(), kept.round().age())), 0, tableSeries.pendingBytes(), problem);
     }
 
     /// How many of this bank's messages have run out unacknowledged since the start.
@@ -189,6 +204,7 @@ public final class StoreKeeper implements StoreUpkeep {
         kept.close();
         storing.close();
         preparing.close();
+        gathering.close();
         leaveFormerFiles();
     }
 
@@ -268,7 +284,9 @@ public final class StoreKeeper implements StoreUpkeep {
         }
         kept.start(settings.interval());
         var _ = storing.soon(() -> {
-            if (!user.isUsed() && tableSeries.list().stream().anyMatch(SealedBackups.Stored::isOfThisPlace)) user.use();
+            if (!user.isUsed()
+                    && tableSeries.newest().stream()
+                            .anyMatch(each -> each.maker().isSelf() && each.reach() > 0)) user.use();
         });
     }
 
@@ -290,7 +308,7 @@ public final class StoreKeeper implements StoreUpkeep {
     /// The backup store may have been out of reach at first.
     private void restoreWhatIsMissing() throws IOException, ObjectStoreException, InterruptedException {
         Seen seen = user.seen();
-        if (seen.hasCaughtUp()) tableBackups.takeInStrays();
+        if (seen.hasCaughtUp()) tableBackups.endRestore();
         else if (seen.height() > 0 && 2 * seen.height() < gateway.status().height()) restore(2 * seen.height());
     }
 

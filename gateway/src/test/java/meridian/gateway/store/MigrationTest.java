@@ -144,7 +144,11 @@ class MigrationTest {
     void aMessageThatHasRunOutIsTheOperatorsUntilItsFileIsGivenBack() throws IOException {
         Path folder = data.resolve("letters.1-B");
         var letters = new FormerLetters(
-                folder, FolderStore.madeOnDemand(data.resolve("objects")), "letters", new SaltKeys(List.of(Hash.ZERO)));
+                folder,
+                FolderStore.madeOnDemand(data.resolve("objects")),
+                "letters",
+                new SaltKeys(List.of(Hash.ZERO)),
+                Samples::isSound);
         letters.setAside(letter(1), Samples.LETTER, kept(), 1);
         kept().end(letter(1), 1);
         Files.write(folder.resolve(FormerLetters.nameOf(letter(2))), Samples.LETTER);
@@ -165,7 +169,11 @@ class MigrationTest {
     void aStopLeavesTheWaitingMessagesForGoingBackAndAPowerCutThenSpoilsNone() throws IOException {
         Path folder = data.resolve("letters.1-B");
         var letters = new FormerLetters(
-                folder, FolderStore.madeOnDemand(data.resolve("objects")), "letters", new SaltKeys(List.of(Hash.ZERO)));
+                folder,
+                FolderStore.madeOnDemand(data.resolve("objects")),
+                "letters",
+                new SaltKeys(List.of(Hash.ZERO)),
+                Samples::isSound);
         kept().put(letter(1), Samples.LETTER);
 
         letters.leaveFiles(kept(), Duration.ofMinutes(1));

@@ -2,6 +2,7 @@ package meridian.gateway.store;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import meridian.gateway.iso.Agent;
@@ -36,6 +37,11 @@ final class Samples {
     static Fate unpaid(int payer, long number, long height, Verdict verdict) {
         var ref = new Ticket.Ref(payer, height);
         return new Fate(payer, new UUID(0, number), ref, 5, verdict, null, 0, true, height, 0, Reference.NONE);
+    }
+
+    /// Made-up messages have no hash, so only those count as damaged that have turned to zeros.
+    static boolean isSound(Item item, byte[] letter) {
+        return !Arrays.equals(letter, new byte[item.bytes()]);
     }
 
     static Item letter(int number) {

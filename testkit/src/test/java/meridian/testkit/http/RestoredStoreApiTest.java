@@ -5,6 +5,7 @@ import static meridian.testkit.http.SmallLedger.GATEWAY;
 import static meridian.testkit.iso.IsoDocuments.account;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.transaction;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -14,7 +15,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
-import meridian.client.store.Backups;
+import meridian.client.store.GatewayName;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.store.BackupByHand;
 import meridian.protocol.json.Json;
@@ -57,16 +58,14 @@ class RestoredStoreApiTest extends FollowUpsOverHttp {
         assertEquals("ACSC", send("B03", pacs009(transfer, "B03-5")));
         var _ = next("B02", "pacs.009", transfer);
         SaltKeys keys = ledger.saltKeysOf("B02");
-        var byHand = new BackupByHand(ledger.genesis().hash(), PAYEE, () -> keys, dataOfPayee(), false);
-        Path snapshot = Path.of(ledger.asBank("B02/operate", "/v1/snapshot", "").field("folder"));
-        Path claimed = byHand.claimSnapshot();
+        var name = GatewayName.of(GATEWAY, dataOfPayee(), false);
+        var byHand = new BackupByHand(ledger.genesis().hash(), PAYEE, () -> keys, dataOfPayee(), name);
         Path backup = dir.resolve("backup");
-        Backups.export(snapshot, backup, ledger.genesis().hash(), PAYEE, draft -> byHand.export(claimed, draft));
+        var _ = byHand.make(backup, () -> assertDoesNotThrow(() -> ledger.asBank("B02/operate", "/v1/snapshot", "")));
 
         ledger.stop(GATEWAY);
         for (String lost : List.of(GATEWAY, "gateway-backups")) DurableFiles.deleteTree(directory.resolveSibling(lost));
         byHand.check(backup);
-        Backups.restore(backup, dataOfPayee(), ledger.genesis().hash(), PAYEE);
         byHand.restore(backup);
         ledger.start(GATEWAY);
 
