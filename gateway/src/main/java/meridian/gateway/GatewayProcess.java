@@ -331,7 +331,8 @@ public final class GatewayProcess implements AutoCloseable {
         return budget;
     }
 
-    /// Completes with the cause when every bank's gateway has stopped by itself. Until then each is opened again.
+    /// Completes with the cause when every bank's gateway has stopped by itself, and not for a fault of the disk.
+    /// Until then each is opened again.
     public CompletableFuture<Throwable> failure() {
         return failure.copy();
     }

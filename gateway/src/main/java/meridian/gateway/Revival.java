@@ -1,5 +1,6 @@
 package meridian.gateway;
 
+import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Map;
@@ -11,6 +12,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import meridian.transport.loop.SpareThreads;
+import meridian.transport.process.StartupException;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 
 /// Opens a bank's gateway again when it has stopped by itself, so that its neighbours need not stop with it.
 final class Revival implements AutoCloseable {
@@ -31,14 +35,15 @@ final class Revival implements AutoCloseable {
         this.banks = banks;
     }
 
-    /// Completes with the last cause once no bank is left that a restart of the process would hurt.
+    /// Completes with the last cause once no bank is left that a restart of the process would hurt, unless that is a
+    /// fault of the disk. Such a fault may pass, and a new process would only meet it again.
     CompletableFuture<Throwable> allStopped() {
         return allStopped.copy();
     }
 
     void stopped(String bank, Throwable cause, Runnable reopen) {
         stopped.add(bank);
-        if (stopped.size() == banks) {
+        if (stopped.size() == banks && !isOfTheDisk(cause)) {
             allStopped.complete(cause);
             return;
         }
@@ -47,6 +52,15 @@ final class Revival implements AutoCloseable {
         } catch (RejectedExecutionException _) {
             // The process is closing.
         }
+    }
+
+    private static boolean isOfTheDisk(@Nullable Throwable cause) {
+        return switch (cause) {
+            case null -> false;
+            case IOException _, RocksDBException _ -> true;
+            case StartupException refusal -> refusal.code().equals("bad_data_folder");
+            default -> isOfTheDisk(cause.getCause());
+        };
     }
 
     private void revive(String bank, Runnable reopen) {

@@ -84,7 +84,7 @@ public final class BankStore {
     /// Takes up the index of days, if the bank had one. Earlier releases' indexes of days and holds only saved work,
     /// and no snapshot outlasts its process.
     void resume() {
-        if (tables.mayExist()) days.resume();
+        resumeViews();
         errands.execute(this::removeSnapshots);
         try (DirectoryStream<Path> former =
                 Files.newDirectoryStream(data, "{days.1-,holds.1-,holds.2-," + Snapshots.STORE + "-}*")) {
@@ -95,6 +95,11 @@ public final class BankStore {
         } catch (IOException e) {
             LOG.log(Level.WARNING, "cannot look for the indexes of earlier releases in " + data + ": " + e);
         }
+    }
+
+    /// Call it again once the store has been restored.
+    public void resumeViews() {
+        if (tables.mayExist()) days.resume();
     }
 
     /// Links the store's files, as of now, into [Snapshots#STORE], unless it has none.

@@ -8,7 +8,7 @@ import meridian.protocol.crypto.Sha256;
 import org.jspecify.annotations.Nullable;
 
 /// The secrets of a bank's encrypted backups. They also *seal* each manifest, since they outlive a new payment key.
-/// The seal is the name of an empty file at the end of the list, so release 6.0.0 can still read that.
+/// The seal is the name of an empty file at the end of the list, so the preview of 6.0.0 can still read that.
 ///
 /// @param all the first encrypts, and all decrypt
 record BackupSecrets(Supplier<List<Hash>> all) {

@@ -220,9 +220,7 @@ final class BackupShelf {
         for (String name : manifests().stream()
                 .sorted(Comparator.comparingLong(BackupShelf::millisOf).reversed())
                 .toList()) {
-            int at = name.indexOf('-') + 1;
-            runs.computeIfAbsent(name.substring(at, at + RUN_CHARS), _ -> new ArrayList<>())
-                    .add(name);
+            runs.computeIfAbsent(runOf(name), _ -> new ArrayList<>()).add(name);
         }
         return List.copyOf(runs.values());
     }
@@ -314,11 +312,12 @@ final class BackupShelf {
     /// @param own the name of one that has just been published. A listing without it decides nothing
     void sweep(String own, Predicate<Listed> obsolete) throws ObjectStoreException {
         // Pieces are listed first, so the manifest of each has been published before the manifests are read.
-        Set<Hash> unused = pieces();
+        Set<Hash> stored = pieces();
+        var unused = new HashSet<>(stored);
         List<String> names = manifests();
         if (!names.contains(own))
             throw new ObjectStoreException("the store does not list a manifest that it has just stored");
-        if (!spareNamed(unused, names, own, obsolete) || unused.isEmpty()) return;
+        if (!spareNamed(unused, stored, names, own, obsolete) || unused.isEmpty()) return;
 
         long startMillis = clock.millis();
         String removal = startMillis + ownRemovals;
@@ -328,7 +327,7 @@ final class BackupShelf {
         store.put(pathOf(removal), bytes.length, () -> new ByteArrayInputStream(bytes));
         var later = new ArrayList<>(manifests());
         later.removeAll(Set.copyOf(names));
-        if (!spareNamed(unused, later, own, _ -> false)) unused.clear();
+        if (!spareNamed(unused, stored, later, own, _ -> false)) unused.clear();
         for (Hash hash : unused) {
             if (clock.millis() - startMillis < RENEW_AFTER.toMillis()) store.delete(pieces + "/" + hash);
         }
@@ -336,17 +335,23 @@ final class BackupShelf {
     }
 
     /// Takes what these manifests name out of `unused`, and says whether all could be read.
-    private boolean spareNamed(Set<Hash> unused, List<String> names, String own, Predicate<Listed> obsolete)
+    private boolean spareNamed(
+            Set<Hash> unused, Set<Hash> stored, List<String> names, String own, Predicate<Listed> obsolete)
             throws ObjectStoreException {
         boolean knowsAllUses = true;
         for (String name : names) {
             Listed listed = read(name);
             Manifest.Signed signed = listed.signed();
             if (!name.equals(own) && obsolete.test(listed)) withdraw(name);
-            else if (signed == null || (name.equals(own) && !isAuthentic(signed))) knowsAllUses = false;
+            else if (signed == null || mayBeMisread(signed, name.equals(own), stored)) knowsAllUses = false;
             else signed.manifest().files().forEach(file -> file.hashes().forEach(unused::remove));
         }
         return knowsAllUses;
+    }
+
+    /// One that an earlier key has signed is not authentic either, but names no piece that the store lacks.
+    private boolean mayBeMisread(Manifest.Signed signed, boolean isOwn, Set<Hash> stored) {
+        return (isOwn || !stored.containsAll(signed.manifest().hashes())) && !isAuthentic(signed);
     }
 
     Listed read(String name) throws ObjectStoreException {
@@ -359,6 +364,11 @@ final class BackupShelf {
             // It is damaged.
         }
         return new Listed(name, null, true);
+    }
+
+    static String runOf(String name) {
+        int at = name.indexOf('-') + 1;
+        return name.substring(at, at + RUN_CHARS);
     }
 
     private static long millisOf(String name) {

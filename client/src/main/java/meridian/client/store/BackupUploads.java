@@ -108,12 +108,13 @@ final class BackupUploads {
     private boolean isObsolete(Listed listed, Manifest newest) {
         Manifest.Signed signed = listed.signed();
         boolean isOwn = own.contains(listed.name());
+        if (isOwn && BackupShelf.runOf(listed.name()).equals(BackupShelf.runOf(lastName))) return true;
         if (signed != null) {
             unreadable.end(listed.name());
             return succession.ends(listed.name(), signed, isOwn, newest);
         }
         Duration kept = listed.isDamaged() ? DAMAGED_KEPT : BackupShelf.UNREAD_KEPT;
-        return (isOwn && listed.isDamaged()) || unreadable.of(listed.name()).compareTo(kept) > 0;
+        return unreadable.of(listed.name()).compareTo(kept) > 0;
     }
 
     List<Manifest.File> describe(Path copy) throws IOException, InterruptedException {

@@ -6,14 +6,14 @@ import meridian.protocol.crypto.Sha256;
 /// How a gateway tells its own backups from its twin's. Each backup has the *place* of its maker.
 ///
 /// @param place from the gateway's name, which no takeover or move changes
-/// @param former the place that release 6.0.0 gave it, from its folder's path and its role
+/// @param former the place that the preview of 6.0.0 gave it, from its folder's path and its role
 /// @param formerInOtherRole the same before a takeover, which is also that of a twin with the same path
 public record GatewayName(long place, long former, long formerInOtherRole) {
     /// Who has made a backup.
     public enum Maker {
         /// A gateway of this name.
         SELF,
-        /// One of release 6.0.0 with this folder's path and this role.
+        /// One of the preview of 6.0.0 with this folder's path and this role.
         FORMER_SELF,
         /// It may have been this one. A list that nobody vouches for says nothing of its maker.
         UNKNOWN,

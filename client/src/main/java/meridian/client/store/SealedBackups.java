@@ -25,6 +25,7 @@ import meridian.client.store.BackupShelf.Claim;
 import meridian.client.store.GatewayName.Maker;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.port.ObjectStoreException;
@@ -43,7 +44,8 @@ public final class SealedBackups {
     private static final Semaphore RESTORES = new Semaphore(8);
 
     /// A backup in the store. Its messages and parties are the bank's own whoever lists them, since each piece proves
-    /// itself. All else that it says counts only if the list is authentic, so any other has an unknown maker.
+    /// itself. All else that it says counts only if the list is authentic, so any other has an unknown maker, and
+    /// an origin that stands for its very bytes.
     ///
     /// @param origin and `reach` are as they were [stored][#store]
     /// @param unused since a gateway last showed that it needs it, by the two gateways' clocks
@@ -365,7 +367,9 @@ public final class SealedBackups {
         return new Stored(
                 stored,
                 isAuthentic ? name.makerOf(summary.place()) : Maker.UNKNOWN,
-                summary.origin(),
+                isAuthentic
+                        ? summary.origin()
+                        : Sha256.of("backup-origin/1", manifest.at(0)).a(),
                 summary.reach(),
                 manifest.sizeBytes(),
                 Duration.ofMillis(shelf.nowMillis() - manifest.timeMillis()));

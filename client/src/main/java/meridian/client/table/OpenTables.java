@@ -56,7 +56,9 @@ final class OpenTables implements Tables, AutoCloseable {
     }
 
     OpenTables(Path folder, boolean onlyReads) throws RocksDBException {
-        var tables = new LinkedHashSet<>(List.of(Table.KEPT, Table.PARTIES, Table.MIRROR));
+        // A copy of an earlier release's store has no mirror.
+        var tables =
+                new LinkedHashSet<>(onlyReads ? List.of(Table.KEPT) : List.of(Table.KEPT, Table.PARTIES, Table.MIRROR));
         String path = RocksLogs.checked(folder);
         if (Files.exists(folder.resolve("CURRENT"))) {
             try (var plain = new Options()) {

@@ -99,7 +99,7 @@ public record BackupByHand(Hash ledger, int bank, Supplier<SaltKeys> keys, Path 
             try (var _ = FolderLock.acquire(data);
                     var store = new TableFolder(BankStore.folderIn(data, ledger, bank))) {
                 var tables = new TableBackups(seriesIn(backup, BackupSeries.TABLES, data), store, System::nanoTime);
-                if (contents.hasTables && !tables.restore(TableBackups.ANY_REACH, PATIENCE))
+                if (contents.hasTables && !tables.restore(_ -> true, PATIENCE))
                     throw new IOException("its tables cannot be read");
                 var rows = new KeptRows(store.open(), KeptRows.ownerOf(ledger, bank));
                 List<SealedBackups.Gap> gaps = seriesIn(backup, BackupSeries.KEPT, data)

@@ -163,7 +163,8 @@ final class KeptBackups {
         round.close();
     }
 
-    private void keepUp() throws IOException, ObjectStoreException, InterruptedException {
+    /// What it does at each interval.
+    void keepUp() throws IOException, ObjectStoreException, InterruptedException {
         if (!hasLooked || gaps.isLookDue()) takeIn();
         if (hasStore.getAsBoolean() && (hasChanged.get() || (life != null && isOver(RENEWAL, storedNanos))))
             backUp(() -> {});

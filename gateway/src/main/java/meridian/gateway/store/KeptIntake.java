@@ -162,8 +162,8 @@ final class KeptIntake implements SealedBackups.Taker {
         if (backup.maker() == Maker.SELF && (isInherited || backup.origin() == line)) own.addAll(names);
     }
 
-    /// Once an inbox runs, its own mark is the one that holds. Release 6.0.0 named a gateway by its role, which may
-    /// have changed, so its mark counts only beside any that may be this gateway's as well.
+    /// Once an inbox runs, its own mark is the one that holds. The preview of 6.0.0 named a gateway by its role,
+    /// which may have changed, so its mark counts only beside any that may be this gateway's as well.
     private void takeMark() {
         if (rows.mark() != null) return;
         List<NumberedMark> named = marksOf(Maker.SELF);

@@ -32,6 +32,7 @@ public record KeptRows(Tables tables, long owner) {
     private static final int MARK = 'm';
     private static final int NOTE = 'n';
     private static final int LINE = 'o';
+    private static final int GATEWAY = 'g';
     private static final int PREFIX_BYTES = Long.BYTES + 1;
 
     /// A mark, and its place among the others.
@@ -121,6 +122,22 @@ public record KeptRows(Tables tables, long owner) {
         long drawn = new SecureRandom().nextLong();
         tables.write(new TableChanges().put(Table.KEPT, prefix(LINE).i64(drawn).toBytes(), new byte[0]));
         return drawn;
+    }
+
+    /// Notes the name of the gateway that uses this store. If it had another, the folder may be a copy of a twin's,
+    /// whose system has acknowledged other credits. Then all are owed again, and it returns true.
+    boolean passTo(String gateway, long nowMs) {
+        byte[] own = prefix(GATEWAY).raw(gateway.getBytes(UTF_8)).toBytes();
+        var changes = new TableChanges();
+        tables.scanUnder(Table.KEPT, prefix(GATEWAY).toBytes(), (key, _) -> {
+            if (!Arrays.equals(key, own)) changes.delete(Table.KEPT, key);
+            return true;
+        });
+        boolean wasAnothers = !changes.rows().isEmpty();
+        if (wasAnothers) putMark(Mark.ALL_OWED, mark(), nowMs);
+        if (tables.get(Table.KEPT, own) == null) changes.put(Table.KEPT, own, new byte[0]);
+        tables.write(changes);
+        return wasAnothers;
     }
 
     /// Whether this has been [noted][#note].

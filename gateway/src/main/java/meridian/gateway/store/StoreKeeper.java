@@ -23,6 +23,7 @@ import meridian.client.store.BackupSeries;
 import meridian.client.store.BackupSettings;
 import meridian.client.store.BackupStatus;
 import meridian.client.store.SealedBackups;
+import meridian.client.store.SealedBackups.Stored;
 import meridian.client.table.TableFolder;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.store.InboxProgress.Stage;
@@ -69,6 +70,7 @@ public final class StoreKeeper implements StoreUpkeep {
     private final User user;
     private final Path data;
     private final BackupSettings settings;
+    private final BankStore store;
     private final TableFolder tables;
     private final OwnDisk disk;
     private final StoredSpool spool;
@@ -94,7 +96,7 @@ public final class StoreKeeper implements StoreUpkeep {
         this.user = user;
         data = hosted.dataFolder();
         settings = hosted.backupSettings();
-        BankStore store = hosted.bankStore();
+        store = hosted.bankStore();
         tables = store.tables();
         long owner = KeptRows.ownerOf(gateway.genesis().hash(), gateway.bank());
         disk = new OwnDisk(
@@ -147,10 +149,12 @@ public final class StoreKeeper implements StoreUpkeep {
         preparing.execute(this::resume);
         preparing.repeat(settings.interval(), this::restoreWhatIsMissing);
         gathering.repeat(settings.interval(), () -> {
-            if (user.seen().hasCaughtUp()) tableBackups.takeInStrays();
+            if (user.isUsed() ? user.seen().hasCaughtUp() : tables.mayExist()) tableBackups.takeInStrays();
         });
         storing.repeat(settings.interval(), () -> {
-            if (user.isUsed() && user.seen().height() > 0) tableBackups.backUp();
+            // Credits in a backup show that the bank uses messages, and a knock may have had them read for a while.
+            boolean isDue = user.isUsed() ? user.seen().height() > 0 : tables.mayExist() && tableBackups.reach() == 0;
+            if (isDue) tableBackups.backUp();
         });
     }
 
@@ -275,7 +279,9 @@ public final class StoreKeeper implements StoreUpkeep {
     }
 
     private void resume() {
+        boolean isEmpty = !tables.mayExist();
         try {
+            if (!isEmpty) takeOverStore();
             moveFormerLetters();
             if (tables.mayExist() && (tableBackups.reach() > 0 || hasErrands())) user.use();
         } catch (IOException | UnavailableException _) {
@@ -284,16 +290,36 @@ public final class StoreKeeper implements StoreUpkeep {
         }
         kept.start(settings.interval());
         var _ = storing.soon(() -> {
-            if (!user.isUsed()
-                    && tableSeries.newest().stream()
-                            .anyMatch(each -> each.maker().isSelf() && each.reach() > 0)) user.use();
+            if (user.isUsed()) return;
+            List<Stored> own = tableSeries.newest().stream()
+                    .filter(each -> each.maker().isSelf())
+                    .toList();
+            if (own.stream().anyMatch(each -> each.reach() > 0)) user.use();
+            else if (isEmpty && !own.isEmpty())
+                preparing.soon(this::restoreOtherViews).join();
         });
+    }
+
+    /// For a bank that has reports or holds, and no messages.
+    private void restoreOtherViews() throws IOException, ObjectStoreException, InterruptedException {
+        if (hasPrepared || !tableBackups.restore(each -> each.maker().isSelf(), LONGEST_PATIENCE)) return;
+        store.resumeViews();
+        user.rowsCame();
+        LOG.log(Level.INFO, "restored the days and holds into " + data);
+    }
+
+    private void takeOverStore() {
+        if (settings.gateway().isEmpty() || !spool.rows().passTo(settings.gateway(), System.currentTimeMillis()))
+            return;
+        kept.changed();
+        LOG.log(Level.WARNING, data + " was a gateway's of another name, so its inbox tells of every credit again");
     }
 
     private void prepare() {
         try {
             moveFormerLetters();
             formerCredits.migrate(System.currentTimeMillis());
+            takeOverStore();
             if (tableBackups.reach() == 0) preparing.attempt(() -> restore(0));
             CompletableFuture<?> restoring = kept.restore();
             if (spool.rows().mark() == null) awaitAMoment(restoring);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import meridian.client.core.port.GatewayStore.DamagedIndexException;
 import meridian.client.store.GatewayName.Maker;
 import meridian.client.store.SealedBackups;
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 /// Backs up a store's views, the parties of offers and the mirror, and restores them. One thread backs up, one
 /// restores, and one takes in strays.
 final class TableBackups {
-    /// Below that of a store with no credits.
-    static final long ANY_REACH = -1;
-
     /// Damage that shows after a restore may be the disk's or the backup's.
     private static final int MOST_TRIES = 2;
 
@@ -109,11 +107,14 @@ final class TableBackups {
     ///
     /// @param patience how long to wait for a backup store that brings next to nothing
     boolean restore(long beyond, Duration patience) throws IOException, ObjectStoreException, InterruptedException {
+        return restore(each -> each.reach() > beyond, patience);
+    }
+
+    /// The same with any that is `wanted`.
+    boolean restore(Predicate<Stored> wanted, Duration patience)
+            throws IOException, ObjectStoreException, InterruptedException {
         Stored backup = backups.fetchBest(
-                draft,
-                each -> each.reach() > beyond && tries.getOrDefault(each.origin(), 0) < MOST_TRIES,
-                WORTH,
-                patience);
+                draft, each -> wanted.test(each) && tries.getOrDefault(each.origin(), 0) < MOST_TRIES, WORTH, patience);
         if (backup != null) {
             tries.merge(backup.origin(), 1, Integer::sum);
             store.replaceBy(draft);

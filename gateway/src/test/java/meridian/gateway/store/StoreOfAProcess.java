@@ -49,6 +49,7 @@ class StoreOfAProcess {
     }
 
     final TableFolder store;
+    final FormerLetters letters;
     final KeptBackups kept;
     final TableBackups tables;
     volatile Runnable onRestored = () -> {};
@@ -70,9 +71,11 @@ class StoreOfAProcess {
         List<Hash> secrets = List.of(secret);
         var folder = new TableFolder(data.resolve(FOLDER));
         store = folder;
+        letters =
+                new FormerLetters(data.resolve("letters"), objects, "letters", new SaltKeys(secrets), Samples::isSound);
         kept = new KeptBackups(
                 backups.sealed(BackupSeries.KEPT, name, () -> secrets),
-                new FormerLetters(data.resolve("letters"), objects, "letters", new SaltKeys(secrets), Samples::isSound),
+                letters,
                 () -> rowsOf(folder),
                 store::mayExist,
                 data.resolve("scratch"),

@@ -9,6 +9,7 @@ import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import meridian.protocol.port.ObjectStore;
@@ -48,6 +49,15 @@ final class BucketStore implements ObjectStore {
     private static final int MAX_NAME_CHARS = 255;
     private static final int MAX_CAUSE_CHARS = 500;
     private static final int RANGE_NOT_SATISFIABLE = 416;
+
+    /// Enough for a thousand banks to be backed up each minute, with 150 ms for each call.
+    private static final int MAX_CONNECTIONS = 256;
+
+    /// A listing of many pages can take a twelfth of this much heap.
+    private static final long HEAP_OF_A_LONG_LISTING = 512 << 20;
+
+    private final Semaphore longListings =
+            new Semaphore((int) Math.max(1, Runtime.getRuntime().maxMemory() / HEAP_OF_A_LONG_LISTING), true);
 
     private final StoreSettings.Bucket settings;
     private final String secretKey;
@@ -111,10 +121,26 @@ final class BucketStore implements ObjectStore {
     /// Only `IsTruncated` ends a listing. A page before the last may be empty, as where it met only deleted versions.
     @Override
     public List<String> list(String folder) throws ObjectStoreException {
+        ListObjectsV2Response first = pageOf(folder, null);
+        if (Boolean.FALSE.equals(first.isTruncated())) return namesFrom(first, folder);
+        try {
+            longListings.acquire();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ObjectStoreException(describe("list", folder, "it was given up"), e);
+        }
+        try {
+            return namesFrom(first, folder);
+        } finally {
+            longListings.release();
+        }
+    }
+
+    private List<String> namesFrom(ListObjectsV2Response first, String folder) throws ObjectStoreException {
         var names = new TreeSet<String>();
         String token = null;
         for (int pages = 0; pages < MAX_PAGES && names.size() <= MAX_LISTED; pages++) {
-            ListObjectsV2Response page = pageOf(folder, token);
+            ListObjectsV2Response page = pages == 0 ? first : pageOf(folder, token);
             for (S3Object object : page.contents()) {
                 String name = object.key();
                 if (name == null || !name.startsWith(folder + "/"))
@@ -221,6 +247,7 @@ final class BucketStore implements ObjectStore {
                 .httpClientBuilder(Apache5HttpClient.builder()
                         .proxyConfiguration(noProxy)
                         .dnsResolver(new PresentAddresses())
+                        .maxConnections(MAX_CONNECTIONS)
                         .connectionTimeout(CONNECT)
                         .socketTimeout(SILENCE))
                 .overrideConfiguration(
