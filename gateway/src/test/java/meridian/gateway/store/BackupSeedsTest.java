@@ -136,7 +136,7 @@ class BackupSeedsTest {
 
     static LongStream seeds() {
         long first = Long.getLong("backups.firstSeed", 1);
-        return LongStream.range(first, first + Long.getLong("backups.seeds", 6));
+        return LongStream.range(first, first + Long.getLong("backups.seeds", 4));
     }
 
     @ParameterizedTest

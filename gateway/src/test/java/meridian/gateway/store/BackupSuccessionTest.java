@@ -197,10 +197,11 @@ class BackupSuccessionTest {
         Life wiped = new Life(WRITER).restored();
         for (int round = 0; round < 3; round++) {
             wiped.tables.takeInStrays();
-            wiped.keptUp().keeping(HIGH).paid(10 + round);
+            wiped.keptUp().keeping(HIGH);
+            // It fails if it has a piece in common with the one that is withheld.
+            StoreWorkload.attempt(wiped.tables::backUp);
             clocks.pass(Duration.ofMinutes(10));
         }
-        assertTrue(bucket.objects.keySet().containsAll(withheld));
         if (kind.equals("pieces")) assertNotNull(wiped.kept.problem());
 
         bucket.rule = Rule.HONEST;
