@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static meridian.gateway.store.Samples.credit;
 import static meridian.gateway.store.Samples.letter;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -19,11 +20,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import meridian.client.UnavailableException;
 import meridian.client.store.GatewayName;
+import meridian.client.table.Table;
 import meridian.client.table.TableChanges;
 import meridian.client.table.Tables;
 import meridian.client.view.FeedReader.Position;
@@ -183,6 +186,20 @@ class BackupSuccessionTest {
         wiped.tables.takeInStrays();
 
         assertTrue(wiped.hasPartiesOf(5));
+    }
+
+    @Test
+    void theMirrorsRowsComeFromABackupThatWasNotRestored() throws Exception {
+        var writer = new Life(WRITER);
+        writer.store.open().write(new TableChanges().put(Table.MIRROR, new byte[] {1}, Samples.LETTER));
+        writer.paid(5);
+        var wiped = new Life(WRITER).paid(9);
+        var seen = new CompletableFuture<byte @Nullable []>();
+        wiped.store.onLateRows(() -> seen.complete(wiped.store.open().get(Table.MIRROR, new byte[] {1})));
+
+        wiped.tables.takeInStrays();
+
+        assertArrayEquals(Samples.LETTER, seen.getNow(null));
     }
 
     @ParameterizedTest
