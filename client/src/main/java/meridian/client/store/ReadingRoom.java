@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadingRoom {
     static final int SMALL_BYTES = 256 << 10;
 
-    private static final int ROOM_BYTES = (int) Math.clamp(Runtime.getRuntime().maxMemory() / 16, 12 << 20, 256 << 20);
+    private static final int ROOM_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 16, 12 << 20, 256 << 20);
     private static final Map<ObjectStore, Semaphore> ROOMS = Collections.synchronizedMap(new WeakHashMap<>());
 
     private ReadingRoom() {}
