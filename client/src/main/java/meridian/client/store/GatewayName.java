@@ -24,6 +24,8 @@ public record GatewayName(long place, long former, long formerInOtherRole) {
         }
     }
 
+    /// From its settings.
+    ///
     /// @param name empty for a gateway that is embedded without one, and is then known by its folder and role
     public static GatewayName of(String name, Path data, boolean isSpare) {
         long former = formerPlaceOf(data, isSpare);

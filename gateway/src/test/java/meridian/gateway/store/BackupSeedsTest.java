@@ -100,7 +100,7 @@ class BackupSeedsTest {
                     site.backedUp.remove(taken);
                 }
             }
-            acknowledged = height + 1;
+            acknowledged = height + 1L;
             rows.putMark(new Mark(acknowledged, 0, 0), rows.mark(), height);
         }
 
