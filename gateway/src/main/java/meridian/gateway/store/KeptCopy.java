@@ -83,7 +83,7 @@ record KeptCopy(Path folder) {
     }
 
     private static void readLetters(BufferedInputStream in, BiConsumer<Item, byte[]> each) throws IOException {
-        for (byte[] head; (head = in.readNBytes(Integer.BYTES)).length > 0; ) {
+        for (byte[] head = in.readNBytes(Integer.BYTES); head.length > 0; head = in.readNBytes(Integer.BYTES)) {
             int length = new Reader(head).u32();
             MalformedException.require(length <= Letter.MAX_BYTES, "a message is too long");
             byte[] letter = in.readNBytes(length);
