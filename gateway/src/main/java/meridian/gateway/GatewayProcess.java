@@ -130,7 +130,8 @@ public final class GatewayProcess implements AutoCloseable {
         for (HostedBank bank : settings.banks()) FolderLock.requireNotNewer(data.resolve(bank.bank()));
         var configs = new LinkedHashMap<HostedBank, GatewayConfig>();
         var saltKeys = new HashMap<HostedBank, SaltKeys>();
-        var backups = new BackupSettings(resources.add(backupStoreOf(settings, data)), settings.backupInterval());
+        var backups = new BackupSettings(
+                resources.add(backupStoreOf(settings, data)), settings.backupInterval(), settings.name());
         Function<HostedBank, GatewayConfig> configuring =
                 bank -> configure(genesis, known, bank, data, tuning.withBatchTick(settings.batchTick()), backups);
         for (HostedBank bank : settings.banks()) {
@@ -330,7 +331,8 @@ public final class GatewayProcess implements AutoCloseable {
         return budget;
     }
 
-    /// Completes with the cause when every bank's gateway has stopped by itself. Until then each is opened again.
+    /// Completes with the cause when every bank's gateway has stopped by itself, and not for a fault of the disk.
+    /// Until then each is opened again.
     public CompletableFuture<Throwable> failure() {
         return failure.copy();
     }

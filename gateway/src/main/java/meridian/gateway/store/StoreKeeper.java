@@ -7,12 +7,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.host.BankStore;
@@ -21,6 +23,7 @@ import meridian.client.store.BackupSeries;
 import meridian.client.store.BackupSettings;
 import meridian.client.store.BackupStatus;
 import meridian.client.store.SealedBackups;
+import meridian.client.store.SealedBackups.Stored;
 import meridian.client.table.TableFolder;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.store.InboxProgress.Stage;
@@ -67,6 +70,7 @@ public final class StoreKeeper implements StoreUpkeep {
     private final User user;
     private final Path data;
     private final BackupSettings settings;
+    private final BankStore store;
     private final TableFolder tables;
     private final OwnDisk disk;
     private final StoredSpool spool;
@@ -76,7 +80,11 @@ public final class StoreKeeper implements StoreUpkeep {
     private final SealedBackups tableSeries;
     private final TableBackups tableBackups;
     private final BackupRound storing;
+
+    /// Each life waits for it, so it calls the backup store only with a limit on its patience.
     private final BackupRound preparing;
+
+    private final BackupRound gathering;
     private final AtomicLong sentRunOut = new AtomicLong();
     private final AtomicLong receivedRunOut = new AtomicLong();
     private final AtomicLong secondCredits = new AtomicLong();
@@ -88,7 +96,7 @@ public final class StoreKeeper implements StoreUpkeep {
         this.user = user;
         data = hosted.dataFolder();
         settings = hosted.backupSettings();
-        BankStore store = hosted.bankStore();
+        store = hosted.bankStore();
         tables = store.tables();
         long owner = KeptRows.ownerOf(gateway.genesis().hash(), gateway.bank());
         disk = new OwnDisk(
@@ -98,7 +106,11 @@ public final class StoreKeeper implements StoreUpkeep {
                 () -> gateway.roster().nodes(Role.CORE).stream().map(Node::name).toList());
         spool = new StoredSpool(store.reader().loop(), tables, owner, this);
         formerLetters = new FormerLetters(
-                data.resolve("letters.1-" + store.whose()), settings.store(), "letters/" + store.whose(), keys);
+                data.resolve("letters.1-" + store.whose()),
+                settings.store(),
+                "letters/" + store.whose(),
+                keys,
+                new StoredNotices(gateway.bank())::isSound);
         formerCredits = new FormerCredits(data, store.whose(), tables, owner);
         Supplier<List<Hash>> secrets = backupSecretsOf(keys);
         kept = new KeptBackups(
@@ -107,11 +119,13 @@ public final class StoreKeeper implements StoreUpkeep {
                 spool::rows,
                 tables::mayExist,
                 data.resolve("backing-up-kept"),
-                this::lettersCame);
+                this::lettersCame,
+                System::nanoTime);
         tableSeries = hosted.sealedBackups(BackupSeries.TABLES, secrets);
-        tableBackups = new TableBackups(tableSeries, tables);
+        tableBackups = new TableBackups(tableSeries, tables, System::nanoTime);
         storing = new BackupRound("the credits of " + data);
         preparing = new BackupRound("the credits of " + data);
+        gathering = new BackupRound("the parties of " + data);
         store.beforeAStop(this::leaveFormerFiles);
         HOSTED.add(gateway.bank());
     }
@@ -134,8 +148,13 @@ public final class StoreKeeper implements StoreUpkeep {
         if (formerCredits.mayExist()) user.use();
         preparing.execute(this::resume);
         preparing.repeat(settings.interval(), this::restoreWhatIsMissing);
+        gathering.repeat(settings.interval(), () -> {
+            if (user.isUsed() ? user.seen().hasCaughtUp() : tables.mayExist()) tableBackups.takeInStrays();
+        });
         storing.repeat(settings.interval(), () -> {
-            if (user.isUsed() && user.seen().height() > 0) tableBackups.backUp();
+            // Credits in a backup show that the bank uses messages, and a knock may have had them read for a while.
+            boolean isDue = user.isUsed() ? user.seen().height() > 0 : tables.mayExist() && tableBackups.reach() == 0;
+            if (isDue) tableBackups.backUp();
         });
     }
 
@@ -155,12 +174,12 @@ public final class StoreKeeper implements StoreUpkeep {
 
     /// The worse of both series. It has no height.
     public BackupStatus backupStatus() {
-        String problem = storing.problem();
+        String problem = Stream.of(storing.problem(), kept.problem(), gathering.problem(), tableBackups.problem())
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
         return new BackupStatus(
-                Collections.max(List.of(storing.age(), kept.round().age())),
-                0,
-                tableSeries.pendingBytes(),
-                problem != null ? problem : kept.round().problem());
+                Collections.max(List.of(storing.age(), kept.round().age())), 0, tableSeries.pendingBytes(), problem);
     }
 
     /// How many of this bank's messages have run out unacknowledged since the start.
@@ -189,6 +208,7 @@ public final class StoreKeeper implements StoreUpkeep {
         kept.close();
         storing.close();
         preparing.close();
+        gathering.close();
         leaveFormerFiles();
     }
 
@@ -259,7 +279,9 @@ public final class StoreKeeper implements StoreUpkeep {
     }
 
     private void resume() {
+        boolean isEmpty = !tables.mayExist();
         try {
+            if (!isEmpty) takeOverStore();
             moveFormerLetters();
             if (tables.mayExist() && (tableBackups.reach() > 0 || hasErrands())) user.use();
         } catch (IOException | UnavailableException _) {
@@ -268,14 +290,36 @@ public final class StoreKeeper implements StoreUpkeep {
         }
         kept.start(settings.interval());
         var _ = storing.soon(() -> {
-            if (!user.isUsed() && tableSeries.list().stream().anyMatch(SealedBackups.Stored::isOfThisPlace)) user.use();
+            if (user.isUsed()) return;
+            List<Stored> own = tableSeries.newest().stream()
+                    .filter(each -> each.maker().isSelf())
+                    .toList();
+            if (own.stream().anyMatch(each -> each.reach() > 0)) user.use();
+            else if (isEmpty && !own.isEmpty())
+                preparing.soon(this::restoreOtherViews).join();
         });
+    }
+
+    /// For a bank that has reports or holds, and no messages.
+    private void restoreOtherViews() throws IOException, ObjectStoreException, InterruptedException {
+        if (hasPrepared || !tableBackups.restore(each -> each.maker().isSelf(), LONGEST_PATIENCE)) return;
+        store.resumeViews();
+        user.rowsCame();
+        LOG.log(Level.INFO, "restored the days and holds into " + data);
+    }
+
+    private void takeOverStore() {
+        if (settings.gateway().isEmpty() || !spool.rows().passTo(settings.gateway(), System.currentTimeMillis()))
+            return;
+        kept.changed();
+        LOG.log(Level.WARNING, data + " was a gateway's of another name, so its inbox tells of every credit again");
     }
 
     private void prepare() {
         try {
             moveFormerLetters();
             formerCredits.migrate(System.currentTimeMillis());
+            takeOverStore();
             if (tableBackups.reach() == 0) preparing.attempt(() -> restore(0));
             CompletableFuture<?> restoring = kept.restore();
             if (spool.rows().mark() == null) awaitAMoment(restoring);
@@ -290,7 +334,7 @@ public final class StoreKeeper implements StoreUpkeep {
     /// The backup store may have been out of reach at first.
     private void restoreWhatIsMissing() throws IOException, ObjectStoreException, InterruptedException {
         Seen seen = user.seen();
-        if (seen.hasCaughtUp()) tableBackups.takeInStrays();
+        if (seen.hasCaughtUp()) tableBackups.endRestore();
         else if (seen.height() > 0 && 2 * seen.height() < gateway.status().height()) restore(2 * seen.height());
     }
 
