@@ -26,8 +26,8 @@ final class Conduct {
     /// A member that has said nothing for this long is not just fetching.
     private static final long SILENT_FETCHER_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /// For this long after a pause or a restart a member may be catching up, and its time counts at a slower pace.
-    /// So one outage costs no seat, and many in a row do.
+    /// For this long after an outage a member may be catching up. Until then that outage can use up only most of the
+    /// patience, so one costs no seat, and two in quick succession do.
     private static final long CATCH_UP_NANOS = Duration.ofSeconds(10).toNanos();
 
     /// A member may limp for this part of `slowness_millis`.
@@ -35,9 +35,6 @@ final class Conduct {
 
     /// A member whose port refuses counts as stopped after this part of `silence_millis`.
     private static final int STOPPED_DIVISOR = 12;
-
-    /// A link that keeps breaking earns the time to warm up only once in so many times its length.
-    private static final int WARM_UPS_APART = 4;
 
     private static final long ABSURD_TRIP_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -47,6 +44,8 @@ final class Conduct {
     private final Member member;
     private final Inbox inbox = new Inbox();
     private final Gait gait;
+    private final Outages outages = new Outages();
+    private final WarmUp warmUp = new WarmUp();
     private final List<Signed<Commit>> ahead = new ArrayList<>();
     private final long seatedAtHeight;
     private long signedHeight;
@@ -60,10 +59,11 @@ final class Conduct {
     private long unsignedNanos;
     private long syncNanos;
 
-    /// For how long the ledger has run since it was seated, or since it last started if it has.
-    private long warmNanos;
+    /// What [#lateNanos] may reach while the member is out or catching up.
+    private long outageCeilingNanos;
 
-    private boolean hasRestarted;
+    /// Whether its connection has closed since it last restarted. A pause or a cut closes it too.
+    private boolean hasDisconnected;
 
     /// While it has yet to come back from an outage, the first height after that outage. Otherwise zero.
     private long resumedHeight;
@@ -100,8 +100,11 @@ final class Conduct {
         Inbox.Mail mail = inbox.take();
         if (mail.heard()) silentNanos = 0;
         mail.beats().forEach(this::note);
-        if (silentNanos >= Gait.PAUSE_NANOS) catchingUpNanos = CATCH_UP_NANOS;
-        if (mail.disconnected() && hasSigned()) allowForARestart(parameters);
+        hasDisconnected |= mail.disconnected() && hasSigned();
+        if (hasDisconnected && (inbox.refuses() || mail.isStarting())) {
+            hasDisconnected = false;
+            warmUp.restarted(parameters);
+        }
         ahead.addAll(mail.commits());
         Signed<Commit> agreeing = null;
         Signed<Commit> differing = null;
@@ -122,6 +125,7 @@ final class Conduct {
     }
 
     private void note(Inbox.Beat beat) {
+        outages.sign();
         syncNanos = beat.syncNanos();
         gait.beat(beat.arrivedNanos(), syncNanos);
         long echoNanos = beat.heartbeat().echoNanos();
@@ -134,12 +138,6 @@ final class Conduct {
     /// Whether it says that it trails for batches which their banks have kept from it.
     boolean isFetching() {
         return fetchingNanos > 0 && silentNanos < SILENT_FETCHER_NANOS;
-    }
-
-    private void allowForARestart(Parameters parameters) {
-        if (hasRestarted && warmNanos < WARM_UPS_APART * nanos(parameters, Parameter.SLOWNESS_MILLIS)) return;
-        hasRestarted = true;
-        warmNanos = 0;
     }
 
     boolean hasSigned() {
@@ -161,8 +159,11 @@ final class Conduct {
         if (resumedHeight == 0) return;
         startingNanos += elapsedNanos;
         if (!isAlongside || signedHeight < resumedHeight) return;
-        if (isStarting()) absentNanos = lateNanos = warmNanos = 0;
-        hasRestarted = true;
+        if (isStarting()) {
+            absentNanos = lateNanos = 0;
+            outages.forget();
+            warmUp.begin();
+        }
         resumedHeight = 0;
     }
 
@@ -186,19 +187,23 @@ final class Conduct {
         fetchingNanos = Math.max(0, fetchingNanos - elapsedNanos);
     }
 
-    /// Counts a stretch of time in which the ledger ran, and the member limped or did not.
-    void chargeLimp(long elapsedNanos, boolean limps, long patienceNanos) {
-        warmNanos += elapsedNanos;
-        long changeNanos = limps ? elapsedNanos : -elapsedNanos;
-        if (catchingUpNanos > 0) changeNanos /= limps ? PATIENCE_DIVISOR : PATIENCE_DIVISOR / 2;
-        catchingUpNanos = Math.max(0, catchingUpNanos - elapsedNanos);
-        lateNanos = Math.clamp(lateNanos + changeNanos, 0, ceiling(patienceNanos));
+    /// Counts a stretch of time in which the ledger ran, and the member limped or did not. One that has stopped beating
+    /// is of no more use than one that limps.
+    void chargeLimp(long elapsedNanos, boolean limps, long patienceNanos, Parameters parameters) {
+        if (outages.pass(elapsedNanos, parameters)) {
+            long mostNanos = patienceNanos / 5 * 4;
+            outageCeilingNanos = outages.isRelapse() ? lateNanos + mostNanos : Math.max(lateNanos, mostNanos);
+        }
+        if (!outages.isOut()) warmUp.pass(elapsedNanos);
+        catchingUpNanos = outages.isOut() ? CATCH_UP_NANOS : Math.max(0, catchingUpNanos - elapsedNanos);
+        long ceilingNanos = Math.min(ceiling(patienceNanos), catchingUpNanos > 0 ? outageCeilingNanos : Long.MAX_VALUE);
+        lateNanos = Math.clamp(lateNanos + (limps || outages.isOut() ? elapsedNanos : -elapsedNanos), 0, ceilingNanos);
     }
 
-    /// A JVM is slow until it has compiled its code. A standby has compiled much of that before it is seated.
-    boolean hasLimpedFor(long patienceNanos, Parameters parameters) {
-        return lateNanos >= patienceNanos
-                && warmNanos >= nanos(parameters, Parameter.SLOWNESS_MILLIS) / (hasRestarted ? 1 : 2);
+    /// How late it is, if it has limped or been out for long enough to go. Otherwise zero.
+    long limpingNanos(long patienceNanos, Parameters parameters) {
+        if (outages.areTooMuch()) return outages.latenessNanos();
+        return lateNanos >= patienceNanos && warmUp.isOver(parameters) ? Math.max(1, gait.usualLatenessNanos()) : 0;
     }
 
     /// Whether its process has ended, and no other listens yet. One that is only starting late has not stopped.
@@ -220,7 +225,7 @@ final class Conduct {
             return because(Complaint.Reason.SILENT);
         if (contradicted) return because(Complaint.Reason.CONTRADICTING);
         if (absentNanos >= nanos(parameters, Parameter.ABSENCE_MILLIS)) return because(Complaint.Reason.ABSENT);
-        if (hasLimpedFor(patienceNanos, parameters)) return because(Complaint.Reason.SLOW);
+        if (limpingNanos(patienceNanos, parameters) > 0) return because(Complaint.Reason.SLOW);
         return Optional.empty();
     }
 

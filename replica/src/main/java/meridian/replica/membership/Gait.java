@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class Gait {
     private static final Duration WINDOW = Duration.ofSeconds(2);
 
-    /// So long a gap is a pause or a restart, which shows in the lag alone.
-    static final long PAUSE_NANOS = WINDOW.toNanos();
+    /// A longer gap counts as this, and in the member's [Outages].
+    private static final long LONGEST_GAP_NANOS = WINDOW.toNanos();
 
     /// The syncs that a member states include the wait in its queues, which echoes a stall for twice its length.
     /// After one this long they are left out meanwhile, so that it counts once.
@@ -51,11 +51,11 @@ final class Gait {
 
     /// A beat that comes late stands for those that were due meanwhile too.
     void beat(long arrivedNanos, long syncNanos) {
-        long lateNanos = beatNanos == null ? 0 : arrivedNanos - beatNanos - intervalNanos;
+        long lateNanos =
+                beatNanos == null ? 0 : Math.clamp(arrivedNanos - beatNanos - intervalNanos, 0, LONGEST_GAP_NANOS);
         beatNanos = arrivedNanos;
-        if (lateNanos >= LONG_STALL_NANOS) stallEchoEndNanos = arrivedNanos + 2 * Math.min(lateNanos, PAUSE_NANOS);
+        if (lateNanos >= LONG_STALL_NANOS) stallEchoEndNanos = arrivedNanos + 2 * lateNanos;
         long diskNanos = stallEchoEndNanos != null && arrivedNanos - stallEchoEndNanos < 0 ? 0 : syncNanos;
-        if (lateNanos < 0 || lateNanos >= PAUSE_NANOS) lateNanos = 0;
         do {
             beats.add(lateNanos + diskNanos, arrivedNanos);
             lateNanos -= intervalNanos;

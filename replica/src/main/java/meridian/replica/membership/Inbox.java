@@ -19,13 +19,16 @@ final class Inbox {
         }
     }
 
-    record Mail(boolean heard, boolean disconnected, List<Beat> beats, List<Signed<Commit>> commits) {}
+    /// @param isStarting whether it has asked what it signed before, as each new life does
+    record Mail(
+            boolean heard, boolean disconnected, boolean isStarting, List<Beat> beats, List<Signed<Commit>> commits) {}
 
     private final ArrayDeque<Signed<Commit>> commits = new ArrayDeque<>();
     private final ArrayDeque<Beat> beats = new ArrayDeque<>();
     private volatile boolean heard;
     private volatile boolean refuses;
     private boolean disconnected;
+    private boolean isStarting;
 
     void heard() {
         if (!heard) heard = true;
@@ -33,6 +36,10 @@ final class Inbox {
 
     synchronized void disconnected() {
         disconnected = true;
+    }
+
+    synchronized void starts() {
+        isStarting = true;
     }
 
     void refuses(boolean isRefusing) {
@@ -55,9 +62,10 @@ final class Inbox {
     }
 
     synchronized Mail take() {
-        var mail = new Mail(heard, disconnected, List.copyOf(beats), List.copyOf(commits));
+        var mail = new Mail(heard, disconnected, isStarting, List.copyOf(beats), List.copyOf(commits));
         heard = false;
         disconnected = false;
+        isStarting = false;
         beats.clear();
         commits.clear();
         return mail;

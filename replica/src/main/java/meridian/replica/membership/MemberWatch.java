@@ -75,6 +75,7 @@ final class MemberWatch {
         conduct.inbox().heard();
         if (message instanceof ConsensusMessage.Committed(var commit))
             conduct.inbox().add(commit);
+        if (message instanceof ConsensusMessage.RestartQuery) conduct.inbox().starts();
         // View zero marks one that is not sent at the fixed rate.
         if (message instanceof ConsensusMessage.Heartbeat heartbeat && heartbeat.view() != 0)
             conduct.inbox().add(new Inbox.Beat(heartbeat, clock.getAsLong()));
@@ -133,7 +134,7 @@ final class MemberWatch {
                 conduct.chargeAbsence(elapsedNanos, isAbsent && !conduct.isFetching(), parameters);
                 conduct.chargeLag(elapsedNanos, lagNanos, patienceNanos, nowNanos);
                 boolean limps = !isBurst && Gait.limps(conduct.gait().latenessNanos(), usualLatenessNanos);
-                conduct.chargeLimp(elapsedNanos, limps, patienceNanos);
+                conduct.chargeLimp(elapsedNanos, limps, patienceNanos, parameters);
             }
         }
         lagMillis = lagsOfSigners(nowNanos);
@@ -236,9 +237,7 @@ final class MemberWatch {
     }
 
     private long limpingNanos(Conduct conduct, Roster roster) {
-        return conduct.hasLimpedFor(patienceNanos(roster), roster.parameters())
-                ? conduct.gait().usualLatenessNanos()
-                : 0;
+        return conduct.limpingNanos(patienceNanos(roster), roster.parameters());
     }
 
     /// Whether the members that run soundly are a bare quorum. One member alone always has the time to restart, even

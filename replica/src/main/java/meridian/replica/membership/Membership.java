@@ -262,7 +262,7 @@ public final class Membership implements Part {
         List<Attestation.Signed> received = takeUnread();
         List<Complaint> faults = watch.look(now.roster(), keys.syncNanos(), loop.nanoTime());
         List<Complaint> complaints = faults.isEmpty() ? faults : compare(now).worthMaking(faults);
-        tryouts.tick(now.roster());
+        tryouts.tick(TICK, now.roster());
         if (now.roster().isSeated(self)) {
             planner.tick(TICK);
             planner.doNotCountOn(watch.fallenSilent(loop.nanoTime()));

@@ -13,9 +13,9 @@ import meridian.protocol.message.Message;
 import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Parameter;
+import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Roster;
 import meridian.replica.timing.Timing;
-import org.jspecify.annotations.Nullable;
 
 /// Finds out how late each standby would be in a seat. At every tick a member sends it a heartbeat of no epoch, and the
 /// standby echoes that with the time that its syncs take. Ordering ignores both. Release 5.0.0 does not answer.
@@ -25,49 +25,46 @@ final class Tryouts {
 
     private static final int BAD_MOMENTS = 95;
 
-    /// A standby that has answered nothing for this long is late by the rest.
-    private static final long LOST_NANOS = Duration.ofSeconds(1).toNanos();
-
     /// These two bound what a liar can make another node keep.
     private static final long SHORTEST_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
 
     private static final int MAX_UNANSWERED = 32;
 
     private static final class Answers {
-        private RecentDelays roundTrips = new RecentDelays(WINDOW);
-        private RecentDelays withSyncs = new RecentDelays(WINDOW);
+        private final RecentDelays roundTrips = new RecentDelays(WINDOW);
+        private final RecentDelays withSyncs = new RecentDelays(WINDOW);
+        private final Outages outages = new Outages();
 
         /// When the last question that counts was sent.
         private long askedNanos;
 
-        private @Nullable Long resumedNanos;
+        /// Its record begins with its first answer.
+        private boolean hasAnswered;
 
         Answers(long nowNanos) {
             askedNanos = nowNanos - SHORTEST_PAUSE_NANOS;
         }
 
-        /// Each question counts once, however often it is answered. After a pause or a start the record begins anew.
+        synchronized void pass(Duration tick, Parameters parameters) {
+            if (hasAnswered) outages.pass(tick.toNanos(), parameters);
+        }
+
+        /// Each question counts once, however often it is answered.
         synchronized void add(Heartbeat answer, long nowNanos) {
             if (answer.echoNanos() - askedNanos < SHORTEST_PAUSE_NANOS || nowNanos - answer.echoNanos() < 0) return;
-            if (nowNanos - askedNanos >= Gait.PAUSE_NANOS) {
-                roundTrips = new RecentDelays(WINDOW);
-                withSyncs = new RecentDelays(WINDOW);
-                resumedNanos = askedNanos = nowNanos;
-                return;
-            }
             askedNanos = answer.echoNanos();
+            hasAnswered = true;
+            outages.sign();
             roundTrips.add(nowNanos - askedNanos, nowNanos);
             withSyncs.add(nowNanos - askedNanos + Math.clamp(answer.syncNanos(), 0, Timing.HUNG_SYNC_NANOS), nowNanos);
         }
 
-        synchronized OptionalLong latenessNanos(long longestTripNanos, long nowNanos) {
-            if (resumedNanos == null && withSyncs.isEmpty()) return OptionalLong.empty();
-            if (resumedNanos != null && nowNanos - resumedNanos < Gait.PAUSE_NANOS)
-                return OptionalLong.of(Gait.PAUSE_NANOS);
+        synchronized OptionalLong latenessNanos(long longestTripNanos) {
+            if (!hasAnswered) return OptionalLong.empty();
             long quickestNanos = roundTrips.percentileNanos(0);
             long distanceNanos = quickestNanos > longestTripNanos ? 0 : quickestNanos;
-            return OptionalLong.of(Math.max(
-                    withSyncs.percentileNanos(BAD_MOMENTS) - distanceNanos, nowNanos - askedNanos - LOST_NANOS));
+            return OptionalLong.of(
+                    Math.max(withSyncs.percentileNanos(BAD_MOMENTS) - distanceNanos, outages.latenessNanos()));
         }
     }
 
@@ -84,7 +81,7 @@ final class Tryouts {
     }
 
     /// A member asks every standby, and any other node forgets them.
-    void tick(Roster roster) {
+    void tick(Duration tick, Roster roster) {
         List<Peer.Node> standbys = roster.isSeated(voice.self())
                 ? roster.nodes().stream()
                         .filter(roster::isCandidate)
@@ -94,6 +91,7 @@ final class Tryouts {
         byStandby.keySet().removeIf(name -> !standbys.contains(new Peer.Node(name)));
         if (standbys.isEmpty()) return;
         standbys.forEach(standby -> byStandby.computeIfAbsent(standby.name(), _ -> new Answers(loop.nanoTime())));
+        byStandby.values().forEach(answers -> answers.pass(tick, roster.parameters()));
         voice.network().broadcast(standbys, heartbeat(0, 0));
     }
 
@@ -117,7 +115,7 @@ final class Tryouts {
     OptionalLong latenessNanos(String standby, Roster roster) {
         Answers answers = byStandby.get(standby);
         if (answers == null) return OptionalLong.empty();
-        return answers.latenessNanos(Conduct.nanos(roster.parameters(), Parameter.LATENESS_MILLIS), loop.nanoTime());
+        return answers.latenessNanos(Conduct.nanos(roster.parameters(), Parameter.LATENESS_MILLIS));
     }
 
     /// A standby that is behind could not vote at all, so it does not answer.

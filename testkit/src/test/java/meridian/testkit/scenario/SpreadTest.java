@@ -69,11 +69,14 @@ class SpreadTest {
     void noSeatMovesWhileAMemberKeepsFallingBehind() {
         crowdByLosingMachineOne();
         assertNoSeatMovesUntilPausesEnd(consortium.node("core-4"), ofMillis(1500), ofSeconds(1));
+        consortium.within(ofSeconds(5)).await("the seats are spread", this::isSpread);
     }
 
     @Test
     void noSeatMovesToAStandbyThatKeepsFallingBehind() {
         assertNoSeatMovesUntilPausesEnd(crowdByLosingMachineOne(), ofSeconds(3), ofMillis(100));
+        assertFalse(consortium.runUntil(ofSeconds(25), this::isSpread), "its outages were forgotten at once");
+        consortium.within(ofSeconds(10)).await("the seats are spread", this::isSpread);
     }
 
     @Test
@@ -115,7 +118,6 @@ class SpreadTest {
             consortium.runFor(between);
         }
         assertEquals(epoch, consortium.committee().epoch(), acts(consortium).toString());
-        consortium.within(ofSeconds(5)).await("the seats are spread", this::isSpread);
     }
 
     /// Returns the machine's standby, which alone has just been started again.

@@ -79,6 +79,7 @@ class SwapTest {
                 consortium.awaitNextCommittee().members().getLast().name())));
     }
 
+    /// Outages that take a sixth of the time do: see [RepeatedOutagesTest].
     @Test
     void shortPausesRestartsAndOutagesCostNobodyASeat() {
         var consortium = Simulation.withSeed(3).standbys(1).start();
@@ -91,7 +92,7 @@ class SwapTest {
             member.kill();
             consortium.runFor(ofSeconds(4));
             member.start();
-            consortium.runFor(ofSeconds(2));
+            consortium.runFor(ofSeconds(60));
         }
         var down = List.of(member, consortium.leader());
         down.forEach(SimNode::kill);
