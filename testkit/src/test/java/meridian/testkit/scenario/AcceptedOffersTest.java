@@ -16,8 +16,6 @@ import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Ticket;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Message;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.testkit.invariant.Agreement;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimGateway;
@@ -56,11 +54,10 @@ class AcceptedOffersTest {
         assertEquals(List.of(), answers);
     }
 
+    /// Its twin sends it.
     @Test
-    @KnownBug("the acceptance was taken and never sent")
     void oneThatItTakesAsItsDiskBeginsToHangIsPaid() {
-        boolean isPaid = isPaidAsTheDiskBeginsToHang(4);
-        ExpectedFailure.promise(() -> assertTrue(isPaid, "the acceptance was taken and never sent"));
+        assertTrue(isPaidAsTheDiskBeginsToHang(4));
     }
 
     @Test
