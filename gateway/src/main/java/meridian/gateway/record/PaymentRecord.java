@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
@@ -20,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.store.Chores;
@@ -35,6 +37,7 @@ import meridian.gateway.store.KeptRows;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.FeedEntry;
+import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /// One bank's record of payments, on a thread of its own, so that no payment waits for a row or a search. It does
@@ -50,6 +53,10 @@ public final class PaymentRecord {
     /// For a twin's answer, so that a search which waits for nothing else can still be complete.
     private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
 
+    /// A bank waits meanwhile to hear how a payment has ended.
+    private static final Duration FOR_A_TEXT = Duration.ofSeconds(3);
+
+    private static final int TEXTS_OF_AN_ID = 8;
     private static final Duration SWEEPING = Duration.ofSeconds(1);
     private static final long PAUSE_AFTER_FAILURE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -58,6 +65,7 @@ public final class PaymentRecord {
     /// @param loop its own, which may wait for the disk
     /// @param place tells this gateway from its twins
     /// @param fates asks what has become of an offer to this bank
+    /// @param ending see [meridian.gateway.payer.LostPayments#end]
     public record Ground(
             Gateway gateway,
             FeedReader reader,
@@ -66,7 +74,8 @@ public final class PaymentRecord {
             long place,
             long lifeDays,
             SaltKeys keys,
-            Function<Ticket, CompletableFuture<Optional<Fate>>> fates) {}
+            Function<Ticket, CompletableFuture<Optional<Fate>>> fates,
+            Function<Bytes, CompletableFuture<Settlement>> ending) {}
 
     /// One page of a search.
     ///
@@ -102,7 +111,7 @@ public final class PaymentRecord {
         this.ground = ground;
         loop = ground.loop;
         owner = KeptRows.ownerOf(ground.gateway.genesis().hash(), ground.gateway.bank());
-        log = new PaymentLog(ground.shelf, ground.place, ground.lifeDays, loop::wallMillis);
+        log = new PaymentLog(ground.shelf, ground.place, ground.lifeDays, loop::wallMillis, new Texts());
         opensNanos = loop.nanoTime();
         steppedNanos = opensNanos;
         ground.shelf.feed(arrivals, () -> {
@@ -205,6 +214,38 @@ public final class PaymentRecord {
                                     taken.isComplete && found.isWhole());
                         },
                         threads);
+    }
+
+    private final class Texts implements OwnTexts {
+        @Override
+        public CompletableFuture<Optional<Bytes>> ofOffer(Ticket.Ref ref) {
+            return stored(ref)
+                    .thenCompose(found -> found.isPresent()
+                            ? completedFuture(found)
+                            : once((present, _) -> !present.expectsFacts(), FOR_A_TEXT)
+                                    .thenCompose(_ -> ground.shelf.mirror().catchUpWithTwins(FOR_A_TEXT))
+                                    .thenCompose(_ -> stored(ref)));
+        }
+
+        private CompletableFuture<Optional<Bytes>> stored(Ticket.Ref ref) {
+            return once((present, _) -> present.hasTakenFacts(), FOR_A_TEXT)
+                    .thenApplyAsync(
+                            present -> present.rowNamed(new RowSubject.Name(true, ref))
+                                    .flatMap(present.record::xmlOf),
+                            loop::post);
+        }
+
+        @Override
+        public CompletableFuture<Optional<Bytes>> under(UUID id) {
+            var query = new PaymentQuery(TEXTS_OF_AN_ID, true).direction(true).identifier(id.toString());
+            return search(query, FOR_A_TEXT, loop::post)
+                    .thenApply(found -> found.payments().stream()
+                            .filter(row -> row.subject().id().equals(id))
+                            .flatMap(row -> Stream.ofNullable(row.text()))
+                            .map(RecordFact.Text::xml)
+                            .filter(xml -> xml.size() > 0)
+                            .findFirst());
+        }
     }
 
     private static boolean hasFeedThrough(long height, OutcomeReading.Reach reach) {
@@ -333,7 +374,7 @@ public final class PaymentRecord {
                 || ground.gateway.agents().timeMillis() == 0) return life;
         var begun = new RecordLife(ground, arrivals, log, this::wake);
         life = begun;
-        sweep(begun, new OpenRowSweep(begun.gateway, begun.record, log, ground.keys, ground.fates));
+        sweep(begun, new OpenRowSweep(begun.gateway, begun.record, log, ground.keys, ground.fates, ground.ending));
         return begun;
     }
 

@@ -9,6 +9,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import meridian.gateway.iso.Directory;
+import meridian.gateway.iso.Finality;
 import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Posted;
 import meridian.gateway.iso.Seal;
@@ -88,6 +89,12 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
         }
     }
 
+    /// Of two files for one id, the one with the higher number proves more. A salt ties the receipt to the message,
+    /// and a verdict adds the payee's word.
+    public static int weightOf(JsonNode file) {
+        return file.has("verdict") ? 2 : file.path("salt").asString("").isEmpty() ? 0 : 1;
+    }
+
     /// Whether it is a pacs.008, a pacs.009 or a pacs.004.
     public static boolean movesMoney(Posted posted) {
         return List.of(Kind.PAYMENT, Kind.BANK_TRANSFER, Kind.RETURN).contains(posted.kind());
@@ -144,6 +151,9 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
         }
         lines.addFirst(headline(status, Json.text(shown, "bank")));
         lines.add(proven.statement());
+        if (status.isRejection()
+                && !Finality.of(receipt.operation(), status, false).verdict().isRejection())
+            lines.add("a copy with another id may have paid, so its payer must not refund on this file alone");
         lines.addAll(shownMessage.caveats(
                 receipt.proof().bank(),
                 status.equals(Verdict.PAID) ? receipt : null,
