@@ -211,6 +211,8 @@ public sealed interface Note extends Writable {
     record Verdicts(long number, List<Taken> taken) implements Note {
         public static final int MOST = 2000;
 
+        /// One verdict.
+        ///
         /// @param code the reason of a rejection, or empty
         /// @param account that an acceptance names in place of the offer's
         public record Taken(
