@@ -35,6 +35,19 @@ final class BackupRestore {
         draft = data.resolve("restoring");
     }
 
+    /// Whether the store answers in time, and lists any backup. If not, what an earlier restore has fetched goes.
+    boolean findsAny(CompletableFuture<?> unwanted) throws IOException {
+        try {
+            if (!new BackupDownload(shelf, draft)
+                    .watch(shelf::manifests, patience, unwanted)
+                    .isEmpty()) return true;
+        } catch (ObjectStoreException e) {
+            warn(String.valueOf(e.getMessage()));
+        }
+        Folders.delete(draft);
+        return false;
+    }
+
     /// Returns the backup, or null if none can be had and the index is as it was. The caller holds the folder's lock.
     ///
     /// @param unwanted ends it with an exception
@@ -72,12 +85,9 @@ final class BackupRestore {
     }
 
     private Optional<Manifest> newestWithout(Set<Hash> spoilt) throws ObjectStoreException {
-        int count = shelf.manifests().size();
-        if (count == 0) return Optional.empty();
         Optional<Manifest> newest = shelf.bestWhole(spoilt, wanted, Comparator.comparingLong(Manifest::reach));
         if (newest.isEmpty())
-            warn("none of " + count
-                    + " is whole, signed with this payment key, and as new as the last restart ceremony");
+            warn("none is whole, signed with this payment key, and as new as the last restart ceremony");
         return newest;
     }
 

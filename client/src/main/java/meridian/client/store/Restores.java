@@ -59,6 +59,9 @@ final class Restores implements IndexFolder.Refill, AutoCloseable {
     }
 
     private @Nullable Manifest restoreInTurn(Duration wait) throws IOException {
+        var restore = new BackupRestore(shelf, data, wait, this::isWorthTrying);
+        // Banks take no turns at waiting for a store that hangs, or has nothing for them.
+        if (!restore.findsAny(closed)) return null;
         try {
             while (!TURNS.tryAcquire(100, TimeUnit.MILLISECONDS)) {
                 if (closed.isDone()) throw new IOException("the restore was called off");
@@ -68,7 +71,7 @@ final class Restores implements IndexFolder.Refill, AutoCloseable {
             throw new IOException("the restore was called off", e);
         }
         try {
-            return new BackupRestore(shelf, data, wait, this::isWorthTrying).run(closed);
+            return restore.run(closed);
         } finally {
             TURNS.release();
         }

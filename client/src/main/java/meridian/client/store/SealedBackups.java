@@ -40,6 +40,9 @@ public final class SealedBackups {
 
     private static final System.Logger LOG = System.getLogger(SealedBackups.class.getName());
 
+    /// A backup also has what no feed can give, so it is worth more than the time that it saves.
+    private static final Duration LEAST_PATIENCE_ONCE_FOUND = Duration.ofSeconds(20);
+
     /// Each download has threads and buffers, and one bad disk can strike all the banks of a process.
     private static final Semaphore RESTORES = new Semaphore(8);
 
@@ -215,7 +218,7 @@ public final class SealedBackups {
     /// Fetches the best of the whole backups that the payment key in use has signed and that are `wanted` into a
     /// folder, or returns null if there is none.
     ///
-    /// @param patience how long to wait for a store that brings next to nothing
+    /// @param patience how long to wait for a store to say what it has
     public @Nullable Stored fetchBest(
             Path folder, Predicate<Stored> wanted, Comparator<Stored> worth, Duration patience)
             throws IOException, ObjectStoreException, InterruptedException {
@@ -227,7 +230,8 @@ public final class SealedBackups {
         var fetching = new BackupDownload(shelf, folder);
         try {
             download = fetching;
-            Manifest fetched = fetching.watch(() -> fetchBest(fetching, wanted, worth), patience, closed)
+            Duration longer = Collections.max(List.of(patience, LEAST_PATIENCE_ONCE_FOUND));
+            Manifest fetched = fetching.watch(() -> fetchBest(fetching, wanted, worth), longer, closed)
                     .orElse(null);
             if (fetched == null) return null;
             lastBackup.write(fetched);

@@ -42,6 +42,9 @@ public final class StoreKeeper implements StoreUpkeep {
     /// For the mark from the backup store, and for the parties in files that were given up. Both go on afterwards.
     private static final Duration MOMENT = Duration.ofSeconds(5);
 
+    /// Between two looks at whether the store is ready for the rows of backups that were not restored.
+    private static final Duration STRAYS_PAUSE = Duration.ofSeconds(5);
+
     private static final Duration LEAVING = Duration.ofSeconds(1);
     private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(20);
 
@@ -148,7 +151,7 @@ public final class StoreKeeper implements StoreUpkeep {
         if (formerCredits.mayExist()) user.use();
         preparing.execute(this::resume);
         preparing.repeat(settings.interval(), this::restoreWhatIsMissing);
-        gathering.repeat(settings.interval(), () -> {
+        gathering.repeat(Collections.min(List.of(settings.interval(), STRAYS_PAUSE)), () -> {
             if (user.isUsed() ? user.seen().hasCaughtUp() : tables.mayExist()) tableBackups.takeInStrays();
         });
         storing.repeat(settings.interval(), () -> {

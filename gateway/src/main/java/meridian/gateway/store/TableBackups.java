@@ -105,7 +105,7 @@ final class TableBackups {
 
     /// Puts the best backup that reaches beyond a height in the store's place, and says whether there was one.
     ///
-    /// @param patience how long to wait for a backup store that brings next to nothing
+    /// @param patience how long to wait for the backup store to say what it has
     boolean restore(long beyond, Duration patience) throws IOException, ObjectStoreException, InterruptedException {
         return restore(each -> each.reach() > beyond, patience);
     }
