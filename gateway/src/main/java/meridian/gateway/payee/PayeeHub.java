@@ -74,6 +74,7 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
     private final OfferRooms rooms;
     private final OwedOutcomes outcomes;
     private final Notary notary;
+    private final TwinVerdicts twins;
     private final ArrivalOrder order = new ArrivalOrder();
     private final Map<Integer, UnpaidSearch> searches = new LinkedHashMap<>();
     private final Map<Integer, TokenBucket> rereads = new HashMap<>();
@@ -110,8 +111,9 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
         tasks = workers.stream().<List<OfferTask>>map(_ -> new ArrayList<>()).toList();
         listings = new Listings(heap);
         rooms = new OfferRooms(gateway, heap);
-        outcomes = new OwedOutcomes(gateway.lineage(), loop, tray, credits, this::standsAlone, heap);
+        outcomes = new OwedOutcomes(gateway.lineage(), loop, tray, credits, heap);
         notary = new Notary(gateway, post);
+        twins = new TwinVerdicts(gateway.bank(), loop, post, listings, this::judged);
     }
 
     /// Any thread may call it.
@@ -124,8 +126,8 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
         hub.send(new PayeeEvent.Page(page));
         List<List<Fate>> shares =
                 workers.stream().<List<Fate>>map(_ -> new ArrayList<>()).toList();
-        for (CreditPage.Credit credit : page.credits())
-            shares.get(shards.indexOf(credit.fate().id())).add(credit.fate());
+        for (Fate credit : page.credits())
+            shares.get(shards.indexOf(credit.id())).add(credit);
         for (int i = 0; i < workers.size(); i++) workers.get(i).send(new OfferTask.Page(shares.get(i), page.seen()));
     }
 
@@ -140,7 +142,11 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
     @Override
     public void take(PayeeEvent event) {
         switch (event) {
-            case PayeeEvent.Offered(Line line, Note.Offer letter) -> plan(letter.id(), taskFor(line, letter));
+            case PayeeEvent.Offered(Line line, Note.Offer letter) -> {
+                twins.heardFromOutside();
+                plan(letter.id(), taskFor(line, letter));
+            }
+            case PayeeEvent.FromTwin(Line line, Note letter) -> twins.read(line, letter);
             case PayeeEvent.Read(long number, int payer, int textBytes, boolean isChecking) -> {
                 rooms.read(payer, textBytes);
                 if (!isChecking) order.decided(payer, number, () -> {});
@@ -169,6 +175,7 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
 
     @Override
     public void flush() {
+        twins.flush();
         for (int i = 0; i < workers.size(); i++) {
             workers.get(i).sendAll(tasks.get(i));
             tasks.get(i).clear();
@@ -203,6 +210,7 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
         }
         listings.open(listed);
         rooms.moved(offer, null, stage);
+        twins.opened(listed);
     }
 
     private void move(Listing offer, OfferStage next) {
@@ -243,16 +251,18 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
     }
 
     private void read(CreditPage page) {
+        twins.heardFromOutside();
         outcomes.reading();
-        for (CreditPage.Credit credit : page.credits()) tell(credit.fate(), credit.wasAccepted());
+        page.credits().forEach(this::tell);
         seen = page.seen();
         outcomes.readThrough(seen.height());
         searches.values().removeIf(UnpaidSearch::isIdle);
         searches.values().forEach(UnpaidSearch::remind);
     }
 
-    /// This alone tells of a credit, so a late copy of its offer tells nothing again.
-    private void tell(Fate credit, boolean wasAccepted) {
+    /// This alone tells of a credit, so a late copy of its offer tells nothing again. An open offer adds its sender's
+    /// identifiers and brings the telling forward, but no offer ever keeps a credit from being told.
+    private void tell(Fate credit) {
         for (Listing offer : listings.openUnder(credit.id())) {
             if (!offer.terms.ticket().ref().equals(credit.ref())) continue;
             move(offer, new OfferStage.Ended(offer.stage.consent(), credit));
@@ -262,18 +272,9 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
                 outcomes.add(new Delivery.Ended(credit, offer.status()));
             return;
         }
-        if (!wasAccepted || !outcomes.isOwed(credit) || !standsAlone(credit)) return;
-        if (seen.hasCaughtUp()) outcomes.add(Delivery.Ended.of(credit));
-        else outcomes.addOld(Delivery.Ended.of(credit));
-    }
-
-    /// A credit that fits no offer is told of, since another gateway may have handed its offer out. But not if it
-    /// could be taken for the payment of its payer's open offer. No other bank can hide it.
-    private boolean standsAlone(Fate credit) {
-        return listings.openUnder(credit.id()).stream()
-                .map(offer -> offer.terms.ticket())
-                .noneMatch(ticket ->
-                        ticket.payer() == credit.payer() && !ticket.ref().equals(credit.ref()));
+        if (!outcomes.isOwed(credit)) return;
+        if (seen.hasCaughtUp() && !credit.isUnasked()) outcomes.add(Delivery.Ended.of(credit));
+        else outcomes.addBehind(Delivery.Ended.of(credit));
     }
 
     private void recall(PayeeEvent.Report report) {
@@ -291,11 +292,14 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
 
     private void hear(PayeeEvent.Report report, Map<UUID, List<Fate>> fates) {
         Hearing hearing = report.hearing();
-        boolean isOpen = hearing.proceed(new OfferFinder(gateway, translator, listings, fates), this::judged);
+        boolean isOpen = hearing.proceed(new OfferFinder(gateway, translator, listings, fates), (offer, verdict) -> {
+            judged(offer, verdict);
+            twins.taken(offer, verdict);
+        });
         if (isOpen && report.endNanos() - loop.nanoTime() > RETRY_NANOS) {
             var _ = hub.after(RETRY_NANOS, report);
         } else {
-            report.answer().complete(hearing.answers());
+            twins.answer(hearing.answers(), report.timeoutNanos(), report.answer());
         }
     }
 
