@@ -17,6 +17,7 @@ Each counter forgave every long outage by itself, so the worse fault was the one
 | Forgive the first outage wholly | Rejected on paper, for the same reason |
 | Complain of repeated outages as absence | Rejected on paper. An absent member goes to any standby, though this one mostly votes and the standby might be worse or expose a site |
 | Scale the periods by `absence_millis` | Built, and changed. The complaint is of slowness, and a ledger that has raised `slowness_millis` expects fewer of those |
+| Hold several outages against a standby for 30 s | Built, and shortened to 20 s. On starved real processes a standby that had stopped freezing was once not seated within 40 s |
 | **An outage counts as limping, but for at most four fifths of the patience. And 20 s of outages in two minutes are slowness** | Chosen |
 
 So there are still two time scales, and the counters of silence and absence remain for a member that is simply gone. The quarter pace after a pause, and the standby's fresh record after one, are deleted.
@@ -26,7 +27,7 @@ So there are still two time scales, and the counters of silence and absence rema
 ## What it changed in other tests
 
 `SwapTest.shortPausesRestartsAndOutagesCostNobodyASeat` had one member out for 36 s of 52, and required it to stay. That is the bug. Its four rounds are now a minute apart.
-`SpreadTest.noSeatMovesToAStandbyThatKeepsFallingBehind` required a standby to be seated within 5 s of its fourth freeze. It now requires that none is for 25 s, and that it is within 35 s.
+`SpreadTest.noSeatMovesToAStandbyThatKeepsFallingBehind` required a standby to be seated within 5 s of its fourth freeze. It now requires that none is for 15 s, and that it is within 25 s.
 
 ## The cost
 

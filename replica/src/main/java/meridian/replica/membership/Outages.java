@@ -72,11 +72,11 @@ final class Outages {
                 && latenessNanos() > 0;
     }
 
-    /// The longest outage, for as long as the last one is held against the node: `slowness_millis`, or a third of
-    /// that if it is the only one.
+    /// The longest outage, for as long as the last one is held against the node: two thirds of
+    /// `slowness_millis`, or one third if it is the only one.
     long latenessNanos() {
         if (outages.isEmpty()) return 0;
-        long heldNanos = outages.size() == 1 ? slownessNanos / 3 : slownessNanos;
+        long heldNanos = Math.min(outages.size(), 2) * slownessNanos / 3;
         return nowNanos - outages.getLast().endNanos() >= heldNanos
                 ? 0
                 : outages.stream().mapToLong(Outage::nanos).max().orElseThrow();

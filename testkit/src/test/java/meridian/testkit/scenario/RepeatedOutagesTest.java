@@ -64,13 +64,13 @@ class RepeatedOutagesTest {
     }
 
     @Test
-    void aStandbyThatHasStoppedFreezingWinsTheSeatAfterHalfAMinute() {
+    void aStandbyThatHasStoppedFreezingWinsTheSeatAfter20Seconds() {
         Consortium consortium = warm();
         consortium.node("core-3").disk().steadySyncs(ofMillis(80));
         freezeUntilASwap(consortium, consortium.node("standby-1"), 3000, 6000, ofSeconds(18));
-        LimpingTest.assertNoSwapFor(ofSeconds(20), consortium);
+        LimpingTest.assertNoSwapFor(ofSeconds(15), consortium);
 
-        consortium.within(ofSeconds(10)).awaitNextCommittee();
+        consortium.within(ofSeconds(5)).awaitNextCommittee();
     }
 
     @ParameterizedTest

@@ -75,7 +75,7 @@ class SpreadTest {
     @Test
     void noSeatMovesToAStandbyThatKeepsFallingBehind() {
         assertNoSeatMovesUntilPausesEnd(crowdByLosingMachineOne(), ofSeconds(3), ofMillis(100));
-        assertFalse(consortium.runUntil(ofSeconds(25), this::isSpread), "its outages were forgotten at once");
+        assertFalse(consortium.runUntil(ofSeconds(15), this::isSpread), "its outages were forgotten at once");
         consortium.within(ofSeconds(10)).await("the seats are spread", this::isSpread);
     }
 
