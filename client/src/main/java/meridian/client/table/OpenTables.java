@@ -56,7 +56,9 @@ final class OpenTables implements Tables, AutoCloseable {
     }
 
     OpenTables(Path folder, boolean onlyReads) throws RocksDBException {
-        var tables = new LinkedHashSet<>(List.of(Table.KEPT, Table.PARTIES, Table.MIRROR));
+        // A copy of an earlier release's store has no mirror.
+        var tables =
+                new LinkedHashSet<>(onlyReads ? List.of(Table.KEPT) : List.of(Table.KEPT, Table.PARTIES, Table.MIRROR));
         String path = RocksLogs.checked(folder);
         if (Files.exists(folder.resolve("CURRENT"))) {
             try (var plain = new Options()) {
@@ -216,14 +218,17 @@ final class OpenTables implements Tables, AutoCloseable {
         });
     }
 
-    /// Links its files, as of now, into a folder that must not exist.
-    void copyTo(Path folder) {
-        var _ = use(_ -> {
+    /// Links its files, as of now, into a folder that must not exist. A failure may be the copy's, so it ends nothing.
+    void copyTo(Path folder) throws RocksDBException {
+        using.readLock().lock();
+        try {
+            requireOpen();
             try (Checkpoint checkpoint = Checkpoint.create(db)) {
                 checkpoint.createCheckpoint(folder.toString());
             }
-            return folder;
-        });
+        } finally {
+            using.readLock().unlock();
+        }
     }
 
     /// Leaves no trace of a table's rows in any file.

@@ -201,8 +201,7 @@ public final class Notices {
 
     private void restore(Arrival one) {
         if (yieldsToAnother(one)) return;
-        if (custody.runsOut(one.item)) drop(one);
-        else spool.read(one.item, stored -> shard.send(new Event.Read(one, stored == null ? null : new Bytes(stored))));
+        spool.read(one.item, stored -> shard.send(new Event.Read(one, stored == null ? null : new Bytes(stored))));
     }
 
     /// A file gives way to the same message that has come again, once that has a file of its own.
@@ -220,6 +219,11 @@ public final class Notices {
         if (stored == null) {
             retry(one, LONG_PAUSE);
         } else if (notice == null) {
+            // Only this copy ends. One in a backup comes back.
+            forget(one);
+            spool.discard(one.item);
+        } else if (notice.paid() == null && custody.isOverdue(one.item)) {
+            custody.setAside(one.item);
             drop(one);
         } else {
             one.state = new State.Checking(notice);
@@ -233,10 +237,14 @@ public final class Notices {
     }
 
     private void drop(Arrival one) {
+        forget(one);
+        spool.remove(one.item);
+    }
+
+    private void forget(Arrival one) {
         one.state = new State.Ended();
         left.remove(one.item);
         earlier.remove(one.item.ref());
-        spool.remove(one.item);
     }
 
     private void checkAll() {
@@ -260,7 +268,7 @@ public final class Notices {
         Note.Notice notice = noticeOf(one);
         Fate credit = creditOf(one.item.bank(), notice, found);
         boolean lacksCredit = notice.paid() != null && credit == null;
-        boolean isTaken = taken.contains(credit == null ? one.item.ref() : credit.ref());
+        boolean isTaken = taken.contains(one.item.ref()) || (credit != null && taken.contains(credit.ref()));
         if (one.file == Arrival.File.NONE) {
             held.remove(one.item.ref());
             forChecked.charge(one.item.bank(), -one.item.weight());
@@ -298,11 +306,13 @@ public final class Notices {
             return;
         }
         if (credit != null && !credit.isSealed()) credits.shownToBeSealed(credit);
-        one.state = new State.Proving(told.ref());
+        // One that is unread must not end the letter that its credit does seal.
+        Ticket.Ref shown = told.isUnread() ? one.item.ref() : told.ref();
+        one.movesMoney = credit != null;
+        one.state = new State.Proving(shown);
         forAdmitted.charge(one.item.bank(), one.item.weight());
         held.put(one.item.ref(), one);
-        byShown.computeIfAbsent(told.ref(), _ -> LinkedHashSet.newLinkedHashSet(1))
-                .add(one);
+        byShown.computeIfAbsent(shown, _ -> LinkedHashSet.newLinkedHashSet(1)).add(one);
         save(one, notice);
         originals.check(told, proved -> shard.send(new Event.Proved(one, proved)));
     }
@@ -317,7 +327,8 @@ public final class Notices {
     private void show(Arrival one, Delivery.Told told) {
         if (!(one.state instanceof State.Proving(Ticket.Ref shown))) return;
         one.state = new State.Shown(shown);
-        if (told.credit() != null) log.told(told.credit(), told.salt(), told.xml(), told.original(), gateway.genesis());
+        if (told.credit() != null && !told.isUnread())
+            log.told(told.credit(), told.salt(), told.xml(), told.original(), gateway.genesis());
         tray.add(one.item.ref(), told, () -> acknowledged(shown));
         // A pacs.009 was counted as an offer.
         if (told.kind() == Kind.RETURN) tally.received(told.from(), Verdict.PAID);
@@ -343,7 +354,14 @@ public final class Notices {
     private void sweep() {
         for (Arrival each : List.copyOf(held.values())) {
             Ticket.Ref shown = each.shown();
-            if (shown != null && custody.runsOut(each.item)) end(each, shown);
+            if (shown == null || each.isOverdue || !custody.isOverdue(each.item)) continue;
+            each.isOverdue = true;
+            if (each.movesMoney) {
+                custody.reportOverdue(each.item);
+            } else {
+                custody.setAside(each.item);
+                end(each, shown);
+            }
         }
         later(LONG_PAUSE, new Event.Sweep());
     }
@@ -379,6 +397,12 @@ public final class Notices {
     }
 
     private Delivery.Told toldBy(Spool.Item item, Note.Notice notice, @Nullable Fate credit) {
-        return NoticeReader.read(item.bank(), item.ref(), notice, credit, gateway.genesis());
+        return NoticeReader.read(
+                item.bank(),
+                item.ref(),
+                notice,
+                credit,
+                gateway.genesis(),
+                cause -> unreadable.reportHandedOn(item.bank(), cause));
     }
 }

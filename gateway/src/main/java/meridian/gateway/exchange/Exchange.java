@@ -20,6 +20,7 @@ import meridian.gateway.courier.Notices;
 import meridian.gateway.followup.Followups;
 import meridian.gateway.inbox.Delivery;
 import meridian.gateway.inbox.Tray;
+import meridian.gateway.iso.Finality;
 import meridian.gateway.iso.Investigation;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Payment;
@@ -38,6 +39,7 @@ import meridian.gateway.mirror.TwinPost;
 import meridian.gateway.payee.Receiving;
 import meridian.gateway.payer.Allowance;
 import meridian.gateway.payer.BankPayer;
+import meridian.gateway.payer.LostPayments;
 import meridian.gateway.payer.OfferParts;
 import meridian.gateway.payer.Offers;
 import meridian.gateway.payer.Vouchers;
@@ -52,6 +54,7 @@ import meridian.gateway.store.Spool;
 import meridian.gateway.tally.MessageTally;
 import meridian.protocol.flow.Budget;
 import meridian.protocol.port.Loop;
+import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 
 /// One gateway's part in the messages between banks, as payer and as payee. It reaches the world only through its loop,
@@ -72,6 +75,7 @@ public final class Exchange {
     private final Courier courier;
     private final Notices notices;
     private final BankPayer payer;
+    private final LostPayments lost;
     private final PaymentQueue queue;
     private final Followups followups;
     private final Allowance allowance;
@@ -114,9 +118,10 @@ public final class Exchange {
         notices = new Notices(gateway, loop, post, index, tray, spool, unreadable, letters, tally, log);
         var safekeeping = new CourierAsSafe(courier);
         offers = new Offers(gateway, loop, post, safekeeping);
-        vouchers = new Vouchers(gateway, loop, post, keys, offers);
+        vouchers = new Vouchers(gateway, loop, post, keys, offers, this::endOffer);
         var offerParts = new OfferParts(offers, vouchers, safekeeping, allowance);
         payer = new BankPayer(gateway, shards, means, this::earlierPayments);
+        lost = new LostPayments(payer, offerParts, translator, loop::post);
         queue = new PaymentQueue(gateway, loop, queued, payer, offerParts, means, translator);
         followups = new Followups(
                 gateway, loop, means, index, new OffersOfBothSides(offers, receiving, queue), payer, courier);
@@ -162,6 +167,21 @@ public final class Exchange {
                 paying.taken());
     }
 
+    /// See [LostPayments#end].
+    public CompletableFuture<Settlement> endLost(Bytes xml) {
+        return calls.of(lost.end(xml));
+    }
+
+    private CompletableFuture<Optional<Settlement>> endOffer(Ticket.Ref ref) {
+        return endLost(log.texts().ofOffer(ref));
+    }
+
+    private CompletableFuture<Optional<Settlement>> endLost(CompletableFuture<Optional<Bytes>> text) {
+        return text.thenCompose(found -> found.map(xml -> endLost(xml).thenApply(Optional::of))
+                        .orElse(CompletableFuture.completedFuture(Optional.empty())))
+                .exceptionally(_ -> Optional.empty());
+    }
+
     public CompletableFuture<QueuePage> listQueue(PaymentQueue.Query query) {
         return calls.of(queue.list(query));
     }
@@ -182,7 +202,25 @@ public final class Exchange {
     /// It fails as a [Gateway]'s read does.
     public CompletableFuture<Pacs002.Entry> statusOf(
             Translator translator, StatusRequest request, Duration timeout, Executor executor) {
-        return calls.of(followups.statusOf(request, translator, timeout, executor));
+        Supplier<CompletableFuture<Pacs002.Entry>> look =
+                () -> followups.statusOf(request, translator, timeout, executor);
+        return calls.of(look.get().thenCompose(status -> onceClosed(status, look)));
+    }
+
+    /// A payment that has just been cancelled need not wait for the record to take its names.
+    private CompletableFuture<Pacs002.Entry> onceClosed(
+            Pacs002.Entry status, Supplier<CompletableFuture<Pacs002.Entry>> again) {
+        UUID id = status.id();
+        if (id == null || !status.verdict().detail().equals(Finality.COPY_MAY_PAY))
+            return CompletableFuture.completedFuture(status);
+        return endLost(log.texts().under(id)).thenCompose(found -> {
+            Settlement ended = found.orElse(null);
+            if (ended == null) return CompletableFuture.completedFuture(status);
+            return ended.overtakenBy().isEmpty()
+                    ? again.get()
+                    : CompletableFuture.completedFuture(
+                            status.saying(new Finality.AsAnother().verdict(), ended.warning()));
+        });
     }
 
     /// See [meridian.gateway.iso.legacy.EarlierPayments]. This alone works under any version of the rules.
@@ -227,7 +265,12 @@ public final class Exchange {
                 case Note.Copied copied -> {
                     if (!twins.takesAsCall(line, copied)) courier.copied(line.bank(), copied);
                 }
-                case Note.Mirrored word -> twins.read(line, word);
+                case Note.Mirrored word -> {
+                    twins.read(line, word);
+                    receiving.fromTwin(line, word);
+                }
+                case Note.Verdicts said -> receiving.fromTwin(line, said);
+                case Note.VerdictsSeen seen -> receiving.fromTwin(line, seen);
             }
         } catch (RuntimeException e) {
             // If the index has failed, the next page of the feed finds that too.

@@ -29,6 +29,7 @@ public final class FinalAnswers {
             boolean isFlagged,
             @Nullable AccountId from,
             @Nullable AccountId to,
+            int payee,
             @Nullable Obstacle obstacle) {}
 
     private final SequencedMap<Key, Settlement> payments = new LinkedHashMap<>();
@@ -43,6 +44,10 @@ public final class FinalAnswers {
     private synchronized void put(SequencedMap<Key, Settlement> answers, Key key, Settlement settlement) {
         answers.putLast(key, settlement);
         if (answers.size() > MOST) answers.pollFirstEntry();
+    }
+
+    private synchronized void remove(SequencedMap<Key, Settlement> answers, Key key) {
+        answers.remove(key);
     }
 
     /// As one request sees them.
@@ -84,14 +89,22 @@ public final class FinalAnswers {
         @Override
         public Settlement keep(Return sent, Settlement found) {
             Hash content = sent.transaction().content();
-            return keep(returns, new Key(keys, gateway.lineage(), sent.id(), content, false, null, null, null), found);
+            return keep(
+                    returns,
+                    new Key(keys, gateway.lineage(), sent.id(), content, false, null, null, Payers.NONE, null),
+                    found);
         }
 
         private Settlement keep(SequencedMap<Key, Settlement> answers, Key key, Settlement found) {
             Status status = found.answer().status();
             if (!status.isCertified() && status != Status.CONFLICT) {
                 Settlement known = recall(answers, key);
-                return known == null ? found : known;
+                // A gateway of an earlier release pays the copy of a rejected payment.
+                boolean isOverturned = known != null
+                        && !known.answer().isApplied()
+                        && !found.similarAt().isEmpty();
+                if (isOverturned) remove(answers, key);
+                return known == null || isOverturned ? found : known;
             }
             put(answers, key, found.asReplay());
             return found;
@@ -107,6 +120,7 @@ public final class FinalAnswers {
                     identity.isFlagged(),
                     sent.from(),
                     sent.to(),
+                    sent.payeeBank(),
                     sent.obstacle());
         }
     }
