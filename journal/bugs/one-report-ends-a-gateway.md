@@ -10,6 +10,8 @@
 
 Cutting long texts in `Element.text` was the first idea. It would have bounded the memory and not the time, since a header of 100,000 empty elements is searched once for each row as well.
 
+The first cure counted only transactions as rows. An independent test of it held a thread for minutes with a wide header and 20,000 groups, so those count too.
+
 **Left over.** A group's rejection in a call of its own still walks its bulk once, and is answered with a row for each offer.
 
 **Tests.** `SwellingTest` and `HearingCostTest`, which counts the comparisons.

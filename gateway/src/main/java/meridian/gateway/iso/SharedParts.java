@@ -46,12 +46,16 @@ public final class SharedParts {
         return Envelope.isMessage(element.name()) ? List.of(element) : element.children();
     }
 
+    /// Groups are read with the header too, so they count if there are more of them.
     private static int rowsIn(Element message) {
         int rows = 0;
+        int groups = 0;
         for (Object part : message.content()) {
-            if (part instanceof Element child && ROWS.contains(child.name())) rows++;
+            if (!(part instanceof Element child)) continue;
+            if (ROWS.contains(child.name())) rows++;
+            else if (GROUPS.contains(child.name())) groups++;
         }
-        return rows;
+        return Math.max(rows, groups);
     }
 
     /// A row belongs to one group at most.

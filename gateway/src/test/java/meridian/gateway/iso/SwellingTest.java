@@ -60,6 +60,7 @@ class SwellingTest {
     @CsvSource({
         "FIToFIPmtStsRpt, OrgnlGrpInfAndSts, TxInfAndSts",
         "FIToFIPmtStsRpt, GrpHdr, TxInfAndSts",
+        "FIToFIPmtStsRpt, GrpHdr, OrgnlGrpInfAndSts",
         "FIToFIPmtStsReq, OrgnlGrpInf, TxInf",
         "PmtRtr, OrgnlGrpInf, TxInf",
         "FICdtTrf, GrpHdr, CdtTrfTxInf"
