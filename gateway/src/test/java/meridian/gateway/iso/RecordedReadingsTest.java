@@ -152,11 +152,12 @@ class RecordedReadingsTest {
                 reportOn(Pacs002.Entry.of(message, its.references(), Settlement.underWay(pay.id()), "", "]]> <&")));
     }
 
-    /// Less its own id and stamp.
+    /// Less its own id and stamp. The recording is from when a message that is not handled was called rejected.
     private static String reportOn(Pacs002.Entry entry) {
         var out = new ByteArrayOutputStream();
         Pacs002.write(out, List.of(new Document.Unhandled("camt.056", "é&")), Stream.of(entry));
         return out.toString(ISO_8859_1)
+                .replace("PDNG</GrpSts><StsRsnInf>", "RJCT</GrpSts><StsRsnInf><Rsn><Cd>NARR</Cd></Rsn>")
                 .replaceFirst("<MsgId>[0-9a-f]{32}</MsgId><CreDtTm>[-0-9]{10}T[0-9:.]{8,12}Z</CreDtTm>", "");
     }
 }
