@@ -50,7 +50,7 @@ class BankTransfersApiTest extends FollowUpsOverHttp {
 
         assertEquals("ACSC", send("B03", sent));
         assertEquals("ACSC", send("B03", sent.replace(">M<", ">N<")));
-        assertEquals("RJCT AM05", send("B03", pacs008("M", transaction(id, "B03-8", "B02-99", "8"))));
+        assertEquals("PDNG possible_duplicate", send("B03", pacs008("M", transaction(id, "B03-8", "B02-99", "8"))));
         JsonNode told = next("B02", "pacs.009", id);
         assertEquals(List.of("B03", "8.00", "B02-99", "ACSC"), fields(told, "from", "amount", "account", "status"));
         assertEquals(List.of("B03"), select(Json.text(told, "xml"), FLOWS + "pacs.009.001.08", "//Dbtr", "."));
@@ -80,7 +80,7 @@ class BankTransfersApiTest extends FollowUpsOverHttp {
             assertEquals("ACSC", send("B03", pacs009(id, "B03-13")));
             assertEquals("RJCT AG03", send("B03", announcement));
             assertTrue(report("B03", announcement).contains("this id has already applied"));
-            assertEquals("RJCT AM05", send("B03", direct));
+            assertEquals("PDNG possible_duplicate", send("B03", direct));
             assertEquals("ACSC", send("B03", pacs028(id)));
         }
         assertEquals("984.00", balance("B03-13"));

@@ -176,7 +176,7 @@ class ResendsApiTest extends MessagesOverHttp {
         assertAlreadyApplied(first, send(pacs008("M", dated(sent, "2026-01-06"))));
 
         var outcome = post("B01", "/v1/pacs.008/transactions", translated(id, "B01", ",\"agent_member_id\":\"B01\""));
-        assertEquals("conflict", outcome.json().path(0).path("status").asString());
+        assertEquals("invalid", outcome.json().path(0).path("status").asString());
         assertEquals(
                 field(first, "ClrSysRef").getFirst(),
                 outcome.json().path(0).path("applied_at").asString());

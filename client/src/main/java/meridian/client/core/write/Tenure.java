@@ -10,6 +10,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import meridian.client.GatewayState;
+import meridian.client.OfferedNames;
 import meridian.client.Reasons;
 import meridian.client.WindowFacts;
 import meridian.client.core.port.Environment;

@@ -1,4 +1,4 @@
-package meridian.client.core.write;
+package meridian.client;
 
 import java.util.HashMap;
 import java.util.LinkedHashSet;
