@@ -112,7 +112,7 @@ public final class Mirror {
     /// Rows have come into the store by another way.
     public void reread() {
         post(() -> {
-            life = null;
+            endLife();
             resume();
         });
     }
@@ -135,6 +135,17 @@ public final class Mirror {
             places.complete(living().append(shelf, LogName.dayOf(keepUntilMs), rows));
         });
         return places;
+    }
+
+    /// Completes once all rows so far would survive a loss of power. Callers share their syncs. It fails with an
+    /// [UnavailableException] if the store does.
+    public CompletableFuture<?> sync() {
+        var synced = new CompletableFuture<Boolean>();
+        answer(synced, () -> {
+            writeGathered();
+            living().onceSynced(synced);
+        });
+        return synced;
     }
 
     /// Completes with whether these rows, which this gateway has, are on its disk and on another. If no twin takes
@@ -322,7 +333,7 @@ public final class Mirror {
         Tables tables = footing.store().open();
         MirrorLife present = life;
         if (present != null && present.logs().tables().equals(tables)) return present;
-        life = null;
+        endLife();
         isWhole = false;
         waits.failAll();
         vault.forgetFetched();
@@ -334,6 +345,12 @@ public final class Mirror {
         isFailing = false;
         present.catchUp();
         return present;
+    }
+
+    private void endLife() {
+        MirrorLife last = life;
+        life = null;
+        if (last != null) last.end();
     }
 
     private int today() {
@@ -368,7 +385,7 @@ public final class Mirror {
         } catch (UnavailableException e) {
             if (!isFailing) LOG.log(Level.WARNING, "cannot use the rows that twins share: " + e.getMessage());
             isFailing = true;
-            life = null;
+            endLife();
             isWhole = false;
             waits.failAll();
         }

@@ -33,6 +33,10 @@ final class MirrorLife {
         boolean run(MirrorLife life, Runnable step);
     }
 
+    /// @param writes how many the store had had when it began
+    private record SyncWait(long writes, CompletableFuture<Boolean> done) {}
+
+    private final Queue<SyncWait> syncWaits = new ArrayDeque<>();
     private final Loop loop;
     private final StoredLogs logs;
     private final Twins twins;
@@ -172,6 +176,18 @@ final class MirrorLife {
         return writes;
     }
 
+    void onceSynced(CompletableFuture<Boolean> done) {
+        long covered = syncSoon();
+        if (covered <= syncedWrites) done.complete(true);
+        else syncWaits.add(new SyncWait(covered, done));
+    }
+
+    /// Nobody knows what it has left unsynced.
+    void end() {
+        for (SyncWait wait; (wait = syncWaits.poll()) != null; )
+            wait.done.completeExceptionally(new UnavailableException("the gateway's store is being opened again"));
+    }
+
     /// A log that has run out here has nothing more to give.
     private int lastOf(LogName log) {
         int last = logs.headOf(log).last();
@@ -182,6 +198,8 @@ final class MirrorLife {
         if (!isSynced) throw new UnavailableException("the gateway's store cannot sync");
         isSyncing = false;
         syncedWrites = covered;
+        while (!syncWaits.isEmpty() && syncWaits.element().writes <= covered)
+            syncWaits.remove().done.complete(true);
         for (Head head : heads) synced.put(head.log(), head);
         twins.tellAll(heads);
         if (isSyncDue) {

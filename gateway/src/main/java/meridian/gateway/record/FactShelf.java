@@ -13,7 +13,7 @@ public interface FactShelf {
     /// It does not wait.
     void put(long keepUntilMs, byte[] fact);
 
-    /// Completes once all that was put would survive the death of the process. It fails while the store does.
+    /// Completes once all that was put would survive a loss of power. It fails while the store does.
     CompletableFuture<?> flush();
 
     /// Like [#put] and [#flush], and then it waits a moment for a second disk to have these facts, and says if one has.

@@ -48,7 +48,7 @@ public record MirroredFacts(Mirror mirror) implements FactShelf {
 
     @Override
     public CompletableFuture<?> flush() {
-        return mirror.putAll(Shelf.TEXTS, System.currentTimeMillis(), List.of());
+        return mirror.sync();
     }
 
     @Override

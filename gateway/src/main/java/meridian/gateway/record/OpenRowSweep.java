@@ -32,8 +32,11 @@ final class OpenRowSweep {
     private static final int ROWS_AT_ONCE = 2_000;
     /// Each may cost a letter to its payer, or a receipt.
     private static final int QUESTIONS_AT_ONCE = 200;
-    /// An offer with a later deadline waits in a queue, whose gateway tells of its end.
+    /// An offer with a later deadline waits in a queue, whose gateway tells of its end. But that word may go to a
+    /// gateway that has restarted or is down, so such offers are asked about too, in one round of so many.
     private static final long NEAR_MS = 120_000;
+
+    private static final int ROUNDS_FOR_FAR_OFFERS = 5;
     private static final Duration PATIENCE = Duration.ofSeconds(2);
     private static final Verdict UNDER_ANOTHER_REF = Verdict.rejected("AM05", Fate.UNDER_ANOTHER_REF);
     private static final CompletableFuture<Void> DONE = CompletableFuture.allOf();
@@ -45,6 +48,7 @@ final class OpenRowSweep {
     private final Function<Ticket, CompletableFuture<Optional<Fate>>> fates;
     private final Function<Bytes, CompletableFuture<Settlement>> ending;
     private RowKey position = RowKey.before(RowKey.Stage.OPEN, 0);
+    private long round;
 
     /// @param gateway until its next restart ceremony
     /// @param fates asks what has become of an offer to this bank
@@ -70,6 +74,7 @@ final class OpenRowSweep {
         record.walk(position, true, stored -> rows.add(stored) && rows.size() < ROWS_AT_ONCE);
         BitSet used = usedAmong(rows);
         var questions = new ArrayList<CompletableFuture<?>>();
+        boolean asksOfFarOffers = round % ROUNDS_FOR_FAR_OFFERS == 0;
         int next = 0;
         for (; next < rows.size() && questions.size() < QUESTIONS_AT_ONCE; next++) {
             RecordRow row = rows.get(next).row();
@@ -77,11 +82,12 @@ final class OpenRowSweep {
             for (RecordFact.Text text :
                     record.textsOf(row, false).stream().limit(1).toList()) {
                 if (row.subject().isSent()) questions.add(askLedger(text, record.xmlOf(row)));
-                else if (text.isOffer() && text.deadlineMs() < reach.feedMs() + NEAR_MS)
+                else if (text.isOffer() && (asksOfFarOffers || text.deadlineMs() < reach.feedMs() + NEAR_MS))
                     questions.add(askPayer(text, reach.height()));
             }
         }
         boolean isAtTheEnd = next == rows.size() && rows.size() < ROWS_AT_ONCE;
+        if (isAtTheEnd) round++;
         position = isAtTheEnd
                 ? RowKey.before(RowKey.Stage.OPEN, 0)
                 : rows.get(next - 1).key();
