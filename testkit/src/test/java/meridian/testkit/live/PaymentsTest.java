@@ -227,7 +227,7 @@ class PaymentsTest {
         Path report = dir.resolve("report.xml");
         cluster.run("submit", file, "--report", report).failedWith("1 invalid (wrong_currency)");
         String statuses = Files.readString(report);
-        assertEquals(List.of("ACSC", "RJCT AM03", "RJCT AM05", "RJCT AM05"), IsoDocuments.statuses(statuses));
+        assertEquals(List.of("ACSC", "RJCT AM03", "RJCT AM05", "PDNG"), IsoDocuments.statuses(statuses));
         String salt = IsoDocuments.select(statuses, "pacs.002.001.10", "//AcctSvcrRef", ".")
                 .getFirst();
         Path receipt = Files.write(

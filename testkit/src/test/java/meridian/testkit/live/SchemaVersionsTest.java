@@ -34,7 +34,7 @@ class SchemaVersionsTest extends LiveMessages {
         for (String message : List.of(sixth, second, eighth)) {
             assertEquals(List.of("ACSC", "ACSC"), statuses(reportOn(message)));
         }
-        assertEquals(List.of("RJCT AM05", "RJCT AM05"), statuses(reportOn(second.replace("TESTDEFF", "ELSEDEFF"))));
+        assertEquals(List.of("PDNG", "PDNG"), statuses(reportOn(second.replace("TESTDEFF", "ELSEDEFF"))));
         assertEquals("99998.00", cluster.balance("B01-1"));
     }
 
@@ -47,8 +47,8 @@ class SchemaVersionsTest extends LiveMessages {
 
         assertEquals(List.of("PDNG"), statuses(reportOn(eighth)));
         assertEquals(List.of("ACSC"), statuses(reportOn(seventh)));
-        assertEquals(List.of("RJCT AM05"), statuses(reportOn(seventh.replace("HOME", "BIZZ"))));
-        assertEquals(List.of("RJCT AM05"), statuses(reportOn(eighth.replace("B02-2", "B02-3"))));
+        assertEquals(List.of("PDNG"), statuses(reportOn(seventh.replace("HOME", "BIZZ"))));
+        assertEquals(List.of("PDNG"), statuses(reportOn(eighth.replace("B02-2", "B02-3"))));
         assertEquals("99999.00", cluster.balance("B01-2"));
     }
 

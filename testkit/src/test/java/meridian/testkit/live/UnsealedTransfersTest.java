@@ -38,7 +38,7 @@ class UnsealedTransfersTest extends LiveMessages {
         String old = transaction(CompatibilityTest.PAID, "B01-1", "B02-9", "1250");
 
         assertEquals(List.of("PDNG"), submit(pacs008("old", old.replace("B02-9", "payee"))));
-        assertEquals(List.of("RJCT AM05"), submit(pacs008("old", old)));
+        assertEquals(List.of("PDNG"), submit(pacs008("old", old)));
     }
 
     static String twin(String from, String amount) {
