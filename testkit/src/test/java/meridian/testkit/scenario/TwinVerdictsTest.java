@@ -71,7 +71,8 @@ class TwinVerdictsTest {
     void theOtherGatewayTakesNoSecondVerdict(boolean acceptsFirst) {
         Ticket ticket = offeredAtBoth();
         banks.payer.pause();
-        assertEquals(acceptsFirst ? ACCEPTED : REJECTED, answerTo(say(one, ticket, acceptsFirst ? ACCEPTANCE : REJECTION)));
+        assertEquals(
+                acceptsFirst ? ACCEPTED : REJECTED, answerTo(say(one, ticket, acceptsFirst ? ACCEPTANCE : REJECTION)));
         one.kill();
 
         Verdict second = answerTo(say(other, ticket, acceptsFirst ? REJECTION : ACCEPTANCE));
