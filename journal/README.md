@@ -212,6 +212,14 @@ The notes on [bugs](bugs/README.md) have their own index.
 - [two-refs-at-the-switch](two-refs-at-the-switch.md): One payment can have two refs at the switch to version 4.
 - [window](window.md): The ledger credits a payment once.
 
+## The fixes of the preview
+
+- [backups-that-prove-themselves](backups-that-prove-themselves.md): A backup goes only when another has all of it.
+- [eased-tests](eased-tests.md): Tests that were eased, and how strict they are now.
+- [one-fate](one-fate.md): Copies share one fate.
+- [outages](outages.md): One account of outages judges members and standbys.
+- [returns-and-their-copies](returns-and-their-copies.md): When a return may be called rejected.
+
 ## Earlier figures
 
 - [earlier-gateway-and-fault-figures](earlier-gateway-and-fault-figures.md): Earlier figures of gateways and fault runs.

@@ -630,3 +630,45 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [voided-committee-halts-a-gateway](voided-committee-halts-a-gateway.md): An early certificate of a voided committee halted its gateway.
 - [voided-reservation](voided-reservation.md): A ceremony voids a reservation, and the payee is credited twice.
 - [weak-tls-was-served](weak-tls-was-served.md): The HTTP server took weak TLS, and refused ChaCha20.
+
+## Found in the preview of 6.0.0, and in its fixes
+
+- [backlog-loaded-whole](backlog-loaded-whole.md): A gateway with many waiting messages died at every start.
+- [backup-by-hand-lacks-the-store](backup-by-hand-lacks-the-store.md): A backup by hand lacked its messages, and all three commands succeeded.
+- [bank-evicts-a-distant-member](bank-evicts-a-distant-member.md): One bank could evict a distant member.
+- [cancel-denies-a-paid-return](cancel-denies-a-paid-return.md): A cancel certified that a paid return would never pay.
+- [clients-hide-a-paid-id](clients-hide-a-paid-id.md): The clients showed a paid id as a bare rejection.
+- [copy-rejected-while-its-original-pays](copy-rejected-while-its-original-pays.md): A copy was rejected while its original paid, and a late copy paid after a refund.
+- [cut-off-witness](cut-off-witness.md): A cheat went free if its only witness was cut off for a minute.
+- [damaged-file-ends-a-message](damaged-file-ends-a-message.md): A received message that failed its hash was ended for good.
+- [demo-payee-stops](demo-payee-stops.md): The demo's payee stopped for good at one failed call.
+- [failed-copy-condemns-the-store](failed-copy-condemns-the-store.md): A failed copy made the gateway give up its sound store.
+- [failed-reads-delete-a-backup](failed-reads-delete-a-backup.md): A few failed reads deleted the only backup of the messages.
+- [freezing-standby-passes-as-sound](freezing-standby-passes-as-sound.md): A standby that was frozen half of the time took a better member's seat.
+- [frozen-member-keeps-its-seat](frozen-member-keeps-its-seat.md): A member that was frozen for most of the time kept its seat.
+- [full-disk-ends-the-process](full-disk-ends-the-process.md): A disk that was full for ten seconds ended the gateway's process.
+- [hung-store-shuts-the-inbox](hung-store-shuts-the-inbox.md): A hung backup store kept the inbox shut, and banks queued for a sound one.
+- [id-beside-a-name-is-ignored](id-beside-a-name-is-ignored.md): A return went to another customer.
+- [limited-token-out-of-turn](limited-token-out-of-turn.md): A limited token's call overtook its predecessor, or never paid.
+- [long-wait-drops-the-row](long-wait-drops-the-row.md): A payment that waited over `record_days` lost its row.
+- [look-takes-the-inbox](look-takes-the-inbox.md): A look at the inbox took its messages away.
+- [new-key-loses-the-parties](new-key-loses-the-parties.md): A new payment key, or an older folder, lost what only the tables' backup had.
+- [one-report-ends-a-gateway](one-report-ends-a-gateway.md): One pacs.002 ended a gateway, and another had a bulk rejected.
+- [paged-search-skips-rows](paged-search-skips-rows.md): A paged search skipped the rows that ended between its pages.
+- [paid-return-has-no-credit](paid-return-has-no-credit.md): A copy of a paid return was told that it had no credit.
+- [partial-command-line](partial-command-line.md): A starting process was taken for stopped.
+- [preview-gateway-pays-under-version-5](preview-gateway-pays-under-version-5.md): A gateway of the preview went on paying under version 5.
+- [queued-payment-follows-the-directory](queued-payment-follows-the-directory.md): A queued payment was paid from an account that its token may not use.
+- [queued-text-on-one-disk](queued-text-on-one-disk.md): A `queued` payment's rejection was lost with one disk.
+- [receiver-dies-with-its-gateway](receiver-dies-with-its-gateway.md): The sample receivers ended at one failed call.
+- [repeated-row-pays-a-return](repeated-row-pays-a-return.md): A repeated row paid a return whose message never came.
+- [resend-spoils-a-proof](resend-spoils-a-proof.md): A resend replaced a good proof with a worse one.
+- [restore-overlooks-the-newest](restore-overlooks-the-newest.md): A restore read only the 256 oldest backups.
+- [second-restart-has-no-warm-up](second-restart-has-no-warm-up.md): A second restart within two minutes got no time to warm up.
+- [slow-swap-exposes-a-site](slow-swap-exposes-a-site.md): A swap for slowness crowded a site, whose loss then stopped the ledger.
+- [status-ignored-the-creditor](status-ignored-the-creditor.md): A pacs.028 said `ACSC` for a payee that got nothing.
+- [store-of-reports-not-backed-up](store-of-reports-not-backed-up.md): A store with no messages was never backed up.
+- [takeover-renames-a-gateway](takeover-renames-a-gateway.md): After a takeover a gateway took its twin's mark, or disowned its own backups.
+- [unknown-agent-rejects-a-return](unknown-agent-rejects-a-return.md): An unknown agent rejected a return for good.
+- [unsigned-list-gives-a-mark](unsigned-list-gives-a-mark.md): A gateway took its mark from a list that nobody had signed.
+- [upgrade-forgets-every-credit](upgrade-forgets-every-credit.md): A gateway that came from the preview forgot every credit.
