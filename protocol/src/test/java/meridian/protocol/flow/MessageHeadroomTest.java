@@ -175,6 +175,19 @@ class MessageHeadroomTest {
         assertEquals(0, refused);
     }
 
+    /// Each message passes the thread only once.
+    @Test
+    void norDoesColdCodeThatStallsForASecond() {
+        var open = new ArrayDeque<Headroom.Permit>();
+        for (; nowMs < 5000; nowMs++) {
+            assertTrue(room.admits(Bounds.OFFER_COST), "refused at " + nowMs + " ms");
+            open.add(room.begin(Bounds.OFFER_COST));
+            long servedEach = Math.min(nowMs / 1000, 2);
+            for (int i = 0; i < servedEach && !open.isEmpty(); i++)
+                open.remove().finish();
+        }
+    }
+
     @Test
     void offersThatHangAtAPayeeTakeNoRoomInAnOverload() {
         for (int i = 0; i < 2000; i++) room.begin(Bounds.OFFER_COST).waitsForOthers();

@@ -38,9 +38,10 @@ class FloodTest {
 
         run(1760, 1000, quiet);
         assertTrue(held.size() < LEAST_ARRAYS, held.size() + " wait");
+        int waiting = held.size();
         run(5000, 1000, quiet);
         assertEquals(5 * LEAST_ARRAYS, served, 5);
-        assertEquals(5000, served + refused, 5);
+        assertEquals(5000 + waiting, served + refused + held.size());
     }
 
     @Test
