@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 /// Admits what keeps within a token's limits and this gateway's hand at once. Nothing is refused before a quorum has
 /// been asked, since it may be a resend of what has been paid or counted.
 record LimitedSpender(TokenLimits limits, TokenSum sum, Gateway gateway, Loop loop) implements Spender {
-    /// A count keeps nothing if it is given up, so one that never got this long would never end.
-    private static final Duration LEAST_TIME_TO_COUNT = Duration.ofSeconds(2);
+    /// An admission keeps nothing if it is given up, so one that never got this long would never end.
+    private static final Duration LEAST_TIME = Duration.ofSeconds(2);
 
     private boolean hasSum() {
         return limits.maxPerDay() != TokenLimits.NO_MOST;
@@ -36,8 +36,8 @@ record LimitedSpender(TokenLimits limits, TokenSum sum, Gateway gateway, Loop lo
     public CompletableFuture<Map<Integer, Obstacle>> admit(List<Debit> debits, boolean mayBeResent, Duration timeout) {
         if (debits.isEmpty() || ((!mayBeResent || !hasSum()) && passesAtOnce(debits, Set.of())))
             return completedFuture(Map.of());
-        boolean isTooShort = hasSum() && timeout.compareTo(LEAST_TIME_TO_COUNT) < 0;
-        return new Admission(debits, isTooShort ? LEAST_TIME_TO_COUNT : timeout).begin();
+        boolean isTooShort = timeout.compareTo(LEAST_TIME) < 0;
+        return new Admission(debits, isTooShort ? LEAST_TIME : timeout).begin();
     }
 
     private boolean passesAtOnce(List<Debit> debits, Set<Counted> free) {

@@ -156,6 +156,19 @@ class TokenLimitsApiTest extends FollowUpsOverHttp {
     }
 
     @Test
+    void oneBreachDoesNotStopTheRestOfACallThatNeverWaits() throws Exception {
+        var _ = limit("B03", "max_amount 10.00");
+        String call = ("[" + transfer(randomUUID(), "B03-9", "B02-9", "10.01") + ","
+                        + transfer(randomUUID(), "B03-9", "B02-9", "1.00") + "]")
+                .replace('\'', '"');
+
+        SmallLedger.await("the second is applied", () -> {
+            String answer = ledger.asBank("B03", "/v1/transfers?timeout_ms=0", call).text();
+            return answer.contains("above_max_amount") && answer.contains("applied");
+        });
+    }
+
+    @Test
     void aLinkedGroupIsAdmittedWholeOrNotAtAll() throws Exception {
         BigDecimal before = allow("B01", "10.00");
         assertEquals(
