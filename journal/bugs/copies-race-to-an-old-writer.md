@@ -10,4 +10,4 @@
 
 **Cost.** One more cancel is sent to the writer with each payment, until the switch.
 
-**Test.** `DeciderTest.aWriterOfTheFourthReleaseIsSentAnIdThatACopyLooksUnder`.
+**Test.** None is left, since messages are now refused before that switch. `FourthReleaseTest` checks the refusal.

@@ -28,7 +28,8 @@ class MovedAccountApiTest extends FollowUpsOverHttp {
 
         map("B01-1");
 
-        assertEquals("ACSC", offerAndJudge(sent, id, verdict(id, "ACCP", "")));
+        var _ = offerAndJudge(sent, id, verdict(id, "ACCP", ""));
+        SmallLedger.await("it is paid", () -> sendOnce("B01", sent).equals("ACSC"));
         assertEquals("993.00", balance("B01-1"));
         assertEquals("1000.00", balance("B01-2"));
     }

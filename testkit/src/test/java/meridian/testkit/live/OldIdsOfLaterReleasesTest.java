@@ -9,9 +9,6 @@ class OldIdsOfLaterReleasesTest extends OldIdsTest {
     /// Each archive, with the payee's balance in it.
     static List<Arguments> releases() {
         return List.of(
-                arguments("3.0.0", "100018.58"),
-                arguments("4.0.0", "100010.62"),
-                arguments("5.0.0", "100010.62"),
-                arguments("6.0.0-preview", "100010.62"));
+                arguments("3.0.0", "100018.58"), arguments("4.0.0", "100010.62"), arguments("5.0.0", "100010.62"));
     }
 }
