@@ -215,7 +215,10 @@ The notes on [bugs](bugs/README.md) have their own index.
 ## The fixes of the preview
 
 - [backups-that-prove-themselves](backups-that-prove-themselves.md): A backup goes only when another has all of it.
+- [changed-checks](changed-checks.md): A second reading of the checks that changed with the fixes.
+- [checks-of-real-processes](checks-of-real-processes.md): Why the checks of real processes failed now and then.
 - [eased-tests](eased-tests.md): Tests that were eased, and how strict they are now.
+- [older-scripts](older-scripts.md): Five older scripts that can no longer tell.
 - [one-fate](one-fate.md): Copies share one fate.
 - [outages](outages.md): One account of outages judges members and standbys.
 - [returns-and-their-copies](returns-and-their-copies.md): When a return may be called rejected.

@@ -22,7 +22,7 @@ No check that money moves once was eased. Four checkers now also forbid an `RJCT
 
 | Check | Change | Verdict |
 |---|---|---|
-| `scripts/short-chaos`, `--expect-slow-starts` | The wait that begins when restarted processes listen fails at 25 s, where it failed at 10 s. A miss is printed | The README lists that miss. CI no longer notices a cold start that slows from 9 s to 24 s. All other waits keep 10 s |
+| `scripts/short-chaos`, `--expect-slow-starts` | The wait that begins when restarted processes listen fails at 25 s, where it failed at 10 s. A miss is printed | It has been [taken out again](checks-of-real-processes.md). The README lists that miss. CI no longer notices a cold start that slows from 9 s to 24 s. All other waits keep 10 s |
 | `SwapTest.shortPausesRestartsAndOutagesCostNobodyASeat` | Its rounds are 60 s apart, where they were 2 s apart | Follows [the new rule](outages.md), and still covers the promise about one pause |
 | `SpreadTest.noSeatMovesToAStandbyThatKeepsFallingBehind` | A seat between 15 and 25 s, where it was within 5 s | Follows that rule, and has a bound on each side. The member's case keeps 5 s |
 | The drill `upgrade`, and the earlier spare of `RulesSwitchTest` | They start from the preview, where they started from 5.0.0 | Matches the promise of a rolling upgrade from the previous release only. The drill no longer runs 5.0.0 beside this build |

@@ -18,7 +18,7 @@ Three of these old assertions fail on this build, so they are back as expected f
 
 | Check | What is lost | What would restore it |
 |---|---|---|
-| `scripts/short-chaos` | It counts the 10 s from when processes listen, and a miss after a restart now fails only beyond 25 s. See below | Drop `--expect-slow-starts`, and then `--from-listening` |
+| `scripts/short-chaos` | It counts the 10 s from when processes listen | Drop `--from-listening` |
 | CI | It runs one seed of the fault run, and only checks that the mutants still fit | More time |
 | `FloodTest` | Two cases are gone in which a flood's pace rose while no neighbour was slowed. So is that behaviour: a flood is held to 40,000 transfers a second, however idle the process is | The feature. The tests cannot come back without it |
 | The drill `upgrade` | `up` waits for a warm spare (6fc972df), which is a real cure for an upgrade. But the drill no longer meets a cold spare, and the known issues still name it as the test of that wait | A step that kills a writer just after `start` of its spare, or "None" in that row |
@@ -44,6 +44,8 @@ Three of these old assertions fail on this build, so they are back as expected f
 | `EncodingsTest`, `EarlyAnswersTest`, `UnknownFateTest` | d90c10e2 restored them. Since 43436b61 a story fails if its fault never strikes |
 
 ## The latest changes to the fault runs
+
+The option that this section judges was [taken out again](checks-of-real-processes.md) because of it.
 
 **`--expect-slow-starts` is an easing.** For the wait that follows each restart of killed processes, the limit of the run is 25 s in place of 10. The constant is unchanged, a miss is printed, and no check of a loss or a wrong answer is touched. Every other wait keeps its 10 s, and `ServiceVerdictTest` shows that. It falls short of an expected failure in four ways:
 

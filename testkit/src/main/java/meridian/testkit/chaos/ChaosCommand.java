@@ -61,12 +61,6 @@ public final class ChaosCommand implements Subcommand {
                     "Count the 10 s to resume from when restarted processes listen, not from their start, and give every refusal 5 s.")
     boolean fromListening;
 
-    @Option(
-            names = "--expect-slow-starts",
-            description = "With --from-listening, report a miss of the 10 s just after a restart as the known issue"
-                    + " that it is on shared cores, and fail only if the wait passes 25 s.")
-    boolean expectSlowStarts;
-
     @Option(names = "--compare", paramLabel = "N", description = "Compare only N nodes' exports (default: all).")
     int nodesCompared = Integer.MAX_VALUE;
 
@@ -82,7 +76,7 @@ public final class ChaosCommand implements Subcommand {
     public Integer call() throws IOException, InterruptedException {
         RecordFolder folder = recorded == null ? record() : new RecordFolder(recorded);
         Terminal.note("Checking the record in " + folder.dir());
-        Verdict verdict = Verdict.on(folder, fromListening, expectSlowStarts);
+        Verdict verdict = Verdict.on(folder, fromListening);
         verdict.report().forEach(Terminal.out()::println);
         if (verdict.broken().isEmpty()) return 0;
         throw new CommandFailure("the record in " + folder.dir() + " breaks promises: " + verdict.broken());

@@ -49,7 +49,6 @@ final class Sample {
     long openingMinorUnits = 100_000_000;
     long mintedMinorUnits;
     boolean excusesStartups;
-    boolean expectsSlowStarts;
     UnaryOperator<String> onExport = line -> line;
     private final List<String> banks;
     private final long[] accounts;
@@ -197,7 +196,7 @@ final class Sample {
                 RecordFolder.TRANSFERS,
                 Stream.concat(rows.stream().map(this::lineOf).map(onExport), orderLines.stream())
                         .toList());
-        return Verdict.on(folder, excusesStartups, expectsSlowStarts);
+        return Verdict.on(folder, excusesStartups);
     }
 
     private Map<Long, Long> balancesAt(long height) {

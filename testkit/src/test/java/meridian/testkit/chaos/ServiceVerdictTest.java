@@ -56,19 +56,6 @@ class ServiceVerdictTest extends DoctoredRecords {
     }
 
     @Test
-    void onlyTheWaitThatBeginsWithAStartCanBeExpected() throws IOException {
-        run.forget(20);
-        run.excusesStartups = true;
-        run.expectsSlowStarts = true;
-        run.events.add(new Event.Excuse(11 * SECOND, 3 * SECOND, List.of(0)));
-        assertBreaks(Promise.SERVICE_RESUMES);
-        run.events.add(new Event.Startup(12 * SECOND, 11 * SECOND));
-        assertBreaks();
-        run.expectsSlowStarts = false;
-        assertBreaks(Promise.SERVICE_RESUMES);
-    }
-
-    @Test
     void aWriteThatIsTakenOverTwoSecondsIntoAnOutageIsFound() throws IOException {
         run.write(5, Call.SEND, Span.open(6, 1, Status.PENDING));
         assertBreaks();

@@ -18,8 +18,6 @@ public final class Findings {
     private final long[] violations = new long[Promise.values().length];
     private final Map<Promise, List<String>> examples = new EnumMap<>(Promise.class);
 
-    private final List<String> expectedMisses = new ArrayList<>();
-
     Findings(long startEpochMillis) {
         this.startEpochMillis = startEpochMillis;
     }
@@ -30,12 +28,6 @@ public final class Findings {
             examples.computeIfAbsent(promise, _ -> new ArrayList<>()).add(otherwise.get());
         }
         return holds;
-    }
-
-    /// It is reported, and does not fail the run.
-    void missedAsExpected(Promise promise, String how) {
-        checks[promise.ordinal()]++;
-        expectedMisses.add("Missed, as the known issues say. " + promise.words() + ": " + how);
     }
 
     /// The wall-clock time, and the time since the run began.
@@ -54,7 +46,6 @@ public final class Findings {
             int i = promise.ordinal();
             lines.add("%-64s %12d %10d".formatted(promise.words(), checks[i], violations[i]));
         }
-        lines.addAll(expectedMisses);
         examples.forEach((promise, all) -> all.forEach(each -> lines.add("BROKEN: " + promise.words() + ": " + each)));
         return lines;
     }

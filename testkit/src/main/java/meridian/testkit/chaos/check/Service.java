@@ -6,10 +6,7 @@ import static meridian.testkit.chaos.history.Promise.SERVICE_RESUMES;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import meridian.testkit.chaos.history.Event;
 import meridian.testkit.chaos.history.Event.Call;
@@ -21,9 +18,6 @@ import meridian.testkit.chaos.history.Status;
 /// earlier ones, so an old outcome that is told again does not count.
 final class Service {
     private static final long RESUME_MICROS = 10_000_000;
-    /// No cold start has been seen to take as long, so a longer wait is another bug than the known one.
-    private static final long SLOWEST_KNOWN_START_MICROS = 25_000_000;
-
     private static final long NOTICEABLE_MICROS = 1_000_000;
 
     /// The promised 2 s, and a moment for certificates that were under way.
@@ -54,7 +48,6 @@ final class Service {
     private final List<Gap> bankGaps = new ArrayList<>();
     private final List<Gap> ledgerGaps = new ArrayList<>();
     private final List<Gap> owedGaps = new ArrayList<>();
-    private final Set<Long> slowStartsMicros = new HashSet<>();
     private final long[] heights;
     private final long[] servedMicros;
     private long anyServedMicros;
@@ -83,11 +76,6 @@ final class Service {
     void excuse(Event.Startup startup) {
         List<Integer> all = IntStream.range(0, heights.length).boxed().toList();
         excuses.add(new Event.Excuse(startup.atMicros(), startup.fromMicros(), all));
-    }
-
-    /// The wait that begins as these processes listen is a known issue.
-    void expectSlowness(Event.Startup startup) {
-        slowStartsMicros.add(startup.atMicros());
     }
 
     /// A gateway that has just waited for a core puts its refusal off by a second.
@@ -147,12 +135,10 @@ final class Service {
         if (!knowsFaults) return;
         Gap owed = longestUnexcused(ofBank);
         if (owed.micros() >= NOTICEABLE_MICROS) owedGaps.add(owed);
-        boolean isInTime = owed.micros() <= RESUME_MICROS;
-        Supplier<String> wait =
-                () -> "%.1f s with a quorum and a gateway, in:%s".formatted(owed.micros() / 1e6, describe(ofBank));
-        if (!isInTime && slowStartsMicros.contains(owed.fromMicros()) && owed.micros() <= SLOWEST_KNOWN_START_MICROS)
-            findings.missedAsExpected(SERVICE_RESUMES, wait.get());
-        else findings.require(SERVICE_RESUMES, isInTime, wait);
+        findings.require(
+                SERVICE_RESUMES,
+                owed.micros() <= RESUME_MICROS,
+                () -> "%.1f s with a quorum and a gateway, in:%s".formatted(owed.micros() / 1e6, describe(ofBank)));
     }
 
     private Gap longestUnexcused(Gap gap) {

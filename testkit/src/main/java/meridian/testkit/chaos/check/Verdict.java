@@ -18,9 +18,7 @@ public record Verdict(Set<Promise> broken, List<String> report) {
     /// Reads the events, then the ledger, then the events again, so that none of them has to fit in memory.
     ///
     /// @param excusesStartups whether service is owed only once restarted processes listen
-    /// @param expectsSlowStarts whether a miss of the 10 s just after that is a known issue
-    public static Verdict on(RecordFolder folder, boolean excusesStartups, boolean expectsSlowStarts)
-            throws IOException {
+    public static Verdict on(RecordFolder folder, boolean excusesStartups) throws IOException {
         Header header = folder.header();
         var spellings = new Spellings(header.currency(), header.decimals(), header.banks());
         Balances opening = folder.balances(RecordFolder.OPENING, spellings);
@@ -39,7 +37,6 @@ public record Verdict(Set<Promise> broken, List<String> report) {
             sent.accept(event);
             service.learn(event);
             if (excusesStartups && event instanceof Event.Startup startup) service.excuse(startup);
-            if (expectsSlowStarts && event instanceof Event.Startup startup) service.expectSlowness(startup);
             listings.learn(event);
             reports.learn(event);
             nodes.accept(event);
