@@ -4,15 +4,14 @@ CI had failed once each in the drill `upgrade`, `DemoTest`, `scripts/short-chaos
 
 ## The fault run
 
-It ran ten times on eight cores of a virtual machine whose other cores were busy. Builds shared its cores during runs 3 to 5. No run lost a transfer or gave a wrong answer. Two failed, and each on a time.
+It ran ten times on eight cores of a virtual machine whose other cores were busy. Builds shared its cores during runs 2 to 5. No run lost a transfer or gave a wrong answer. Two failed, and each on a time.
 
 | Run | The longest wait after the blackout, s | What failed |
 |---|---|---|
 | 1, 2, 3, 4 | 7.4, 6.6, 9.8, 7.4 | |
 | 5 | 10.2 | The 10 s |
 | 6 | 6.6 | Two writes were still taken 4.2 and 4.8 s into an outage. Later a rival's offer ran out, 15 s after the blackout |
-| 7, 8, 9 | 8.2, 4.5, 7.4 | |
-| 10 | Not read | |
+| 7, 8, 9, 10 | 8.2, 4.5, 7.4, 6.1 | |
 
 **The cause is that the cores are full.** These are the first 7 s after the processes of run 6 listened again, by the kernel's counters for each thread.
 
