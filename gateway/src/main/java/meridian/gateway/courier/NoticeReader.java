@@ -67,19 +67,25 @@ final class NoticeReader {
         return Stream.concat(Stream.of(transaction.content()), transaction.variants().contents().stream());
     }
 
+    /// The seal by which a credit binds this transaction, with its payer, id and amount.
+    ///
+    /// @throws MalformedException if it binds another
+    static Seal sealOf(int from, Note.Paid paid, Message.Transaction transaction, Ticket.Ref credit, Genesis genesis) {
+        long amount = Translator.amountOf(transaction, genesis);
+        return contentsOf(transaction)
+                .map(content -> Seal.of(paid.keyId(), paid.salt().array(), content))
+                .filter(each -> credit.isOf(from, paid.id(), each.reference(), amount))
+                .findFirst()
+                .orElseThrow(() -> new MalformedException("another was paid"));
+    }
+
     private static Kind kindOf(Note.Paid paid) {
         return paid.original() == null ? Kind.BANK_TRANSFER : Kind.RETURN;
     }
 
     private static Delivery.Told readPaid(int from, Note.Notice notice, Fate credit, Genesis genesis) {
         Note.Paid paid = requireNonNull(notice.paid());
-        Message.Transaction transaction = transactionIn(notice);
-        long amount = Translator.amountOf(transaction, genesis);
-        Seal seal = contentsOf(transaction)
-                .map(content -> Seal.of(paid.keyId(), paid.salt().array(), content))
-                .filter(each -> credit.ref().isOf(from, paid.id(), each.reference(), amount))
-                .findFirst()
-                .orElseThrow(() -> new MalformedException("another was paid"));
+        Seal seal = sealOf(from, paid, transactionIn(notice), credit.ref(), genesis);
         return new Delivery.Told(kindOf(paid), from, credit.ref(), notice.xml(), credit, seal.salt(), paid.original());
     }
 }

@@ -16,6 +16,7 @@ import meridian.client.core.Gateway;
 import meridian.client.post.Line;
 import meridian.client.post.Post;
 import meridian.gateway.courier.Courier;
+import meridian.gateway.courier.LostTexts;
 import meridian.gateway.courier.Notices;
 import meridian.gateway.followup.Followups;
 import meridian.gateway.inbox.Delivery;
@@ -74,6 +75,7 @@ public final class Exchange {
     private final BooleanSupplier isStalled;
     private final Courier courier;
     private final Notices notices;
+    private final LostTexts lostTexts;
     private final BankPayer payer;
     private final LostPayments lost;
     private final PaymentQueue queue;
@@ -116,6 +118,7 @@ public final class Exchange {
         isStalled = () -> gateway.status().problem().equals(Reasons.STALLED);
         courier = new Courier(gateway, loop, post, keys, spool, letters);
         notices = new Notices(gateway, loop, post, index, tray, spool, unreadable, letters, tally, log);
+        lostTexts = new LostTexts(gateway, loop, post, log);
         var safekeeping = new CourierAsSafe(courier);
         offers = new Offers(gateway, loop, post, safekeeping);
         vouchers = new Vouchers(gateway, loop, post, keys, offers, this::endOffer);
@@ -133,6 +136,7 @@ public final class Exchange {
         twins.start();
         courier.start();
         notices.start();
+        lostTexts.start();
         queue.start();
         loop.every(TICK, () -> {
             offers.tick();
@@ -269,6 +273,8 @@ public final class Exchange {
                     twins.read(line, word);
                     receiving.fromTwin(line, word);
                 }
+                case Note.TextWanted(Ticket.Ref ref) -> lostTexts.wanted(line, ref);
+                case Note.TextGiven text -> lostTexts.given(line.bank(), text);
                 case Note.Verdicts said -> receiving.fromTwin(line, said);
                 case Note.VerdictsSeen seen -> receiving.fromTwin(line, seen);
             }

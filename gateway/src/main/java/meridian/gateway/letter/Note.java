@@ -32,7 +32,9 @@ public sealed interface Note extends Writable {
             .with(9, Reading.class, in -> new Reading(Ticket.Ref.read(in)))
             .with(20, Mirrored.class, in -> new Mirrored(new Bytes(in.raw(in.remaining()))))
             .with(21, Verdicts.class, in -> new Verdicts(in.u64(), in.list(Verdicts.MOST, Verdicts.Taken::read)))
-            .with(22, VerdictsSeen.class, in -> new VerdictsSeen(in.u64(), in.list(Verdicts.MOST, Ticket.Ref::read)));
+            .with(22, VerdictsSeen.class, in -> new VerdictsSeen(in.u64(), in.list(Verdicts.MOST, Ticket.Ref::read)))
+            .with(23, TextWanted.class, in -> new TextWanted(Ticket.Ref.read(in)))
+            .with(24, TextGiven.class, in -> new TextGiven(Ticket.Ref.read(in), Notice.read(in)));
 
     /// From the payer: a message with one transaction, and what the payee needs to work out its seal.
     ///
@@ -244,6 +246,22 @@ public sealed interface Note extends Writable {
         @Override
         public void write(Writer out) {
             out.u64(number).list(contested);
+        }
+    }
+
+    /// From the payee of an offer that is paid, whose record has lost its message. It takes version 5 of the rules.
+    record TextWanted(Ticket.Ref ref) implements Note {
+        @Override
+        public void write(Writer out) {
+            out.put(ref);
+        }
+    }
+
+    /// The payer's answer: that message, and what opens its seal.
+    record TextGiven(Ticket.Ref ref, Notice notice) implements Note {
+        @Override
+        public void write(Writer out) {
+            out.put(ref).put(notice);
         }
     }
 

@@ -22,9 +22,17 @@ public interface OwnTexts {
         public CompletableFuture<Optional<Bytes>> under(UUID id) {
             return completedFuture(Optional.empty());
         }
+
+        @Override
+        public CompletableFuture<Optional<RecordFact.Text>> paidTo(int payee, Ticket.Ref ref) {
+            return completedFuture(Optional.empty());
+        }
     };
 
     CompletableFuture<Optional<Bytes>> ofOffer(Ticket.Ref ref);
+
+    /// Empty unless it has paid that bank. It waits for no twin.
+    CompletableFuture<Optional<RecordFact.Text>> paidTo(int payee, Ticket.Ref ref);
 
     /// The latest with this id.
     CompletableFuture<Optional<Bytes>> under(UUID id);

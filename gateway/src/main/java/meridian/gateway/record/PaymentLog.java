@@ -10,6 +10,7 @@ import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import meridian.client.Answer;
@@ -52,6 +53,7 @@ public final class PaymentLog {
     private final LongSupplier clock;
     private final long place;
     private final OwnTexts texts;
+    private volatile Consumer<List<RowSubject>> seeker = _ -> {};
     private @Nullable NewsNumber lastNumber;
 
     /// One that reads nothing back.
@@ -196,11 +198,33 @@ public final class PaymentLog {
 
     /// The message of a return or a pacs.009 has come, and fits its credit.
     public void told(Fate credit, String salt, Bytes xml, @Nullable UUID original, Genesis genesis) {
+        told(
+                new RowSubject(false, credit.payer(), credit.id(), credit.ref(), credit.amount()),
+                salt,
+                xml,
+                original,
+                genesis);
+    }
+
+    /// The same for any message that fits its credit.
+    public void told(RowSubject subject, String salt, Bytes xml, @Nullable UUID original, Genesis genesis) {
         if (shelf == null) return;
-        var subject = new RowSubject(false, credit.payer(), credit.id(), credit.ref(), credit.amount());
         TextFields fields = TextFields.in(xml, original, genesis);
         put(new RecordFact.Text(
                 subject, clock.getAsLong(), false, 0, Reference.NONE, salt, EMPTY, null, fields, fitting(xml)));
+    }
+
+    /// From now on this is given the credits that a reader has been shown without their messages, on any thread.
+    public void seekTextsWith(Consumer<List<RowSubject>> next) {
+        if (shelf != null) seeker = next;
+    }
+
+    void seekTextsOf(List<RecordedPayment> shown) {
+        List<RowSubject> lacking = shown.stream()
+                .filter(each -> each.next() == NextStep.AWAIT_MESSAGE)
+                .map(RecordedPayment::subject)
+                .toList();
+        if (!lacking.isEmpty()) seeker.accept(lacking);
     }
 
     /// An offer that the bank's system has had will not be paid.

@@ -207,6 +207,7 @@ public final class PaymentRecord {
                 .thenApplyAsync(
                         taken -> {
                             RecordSearch.Found found = new RecordSearch(taken.rows, query).run(taken.start);
+                            log.seekTextsOf(found.payments());
                             return new Found(
                                     found.payments(),
                                     found.next(),
@@ -225,6 +226,19 @@ public final class PaymentRecord {
                             : once((present, _) -> !present.expectsFacts(), FOR_A_TEXT)
                                     .thenCompose(_ -> ground.shelf.mirror().catchUpWithTwins(FOR_A_TEXT))
                                     .thenCompose(_ -> stored(ref)));
+        }
+
+        @Override
+        public CompletableFuture<Optional<RecordFact.Text>> paidTo(int payee, Ticket.Ref ref) {
+            return once((present, _) -> present.hasTakenFacts(), FOR_A_TEXT)
+                    .thenApplyAsync(
+                            present -> present.rowNamed(new RowSubject.Name(true, ref))
+                                    .filter(row ->
+                                            row.paid() != null && row.subject().counterparty() == payee)
+                                    .flatMap(row -> present.record.textsOf(row, true).stream()
+                                            .filter(text -> text.xml().size() > 0)
+                                            .findFirst()),
+                            loop::post);
         }
 
         private CompletableFuture<Optional<Bytes>> stored(Ticket.Ref ref) {
@@ -310,6 +324,7 @@ public final class PaymentRecord {
         if (page.isEmpty()
                 && !(present.reach().hasCaughtUp() && ground.gateway.status().quorum()))
             throw new UnavailableException("the record has not reached the end of the feed here");
+        log.seekTextsOf(page.outcomes());
         return log.textsOwed(page.awaitingTexts()).thenApply(_ -> page);
     }
 

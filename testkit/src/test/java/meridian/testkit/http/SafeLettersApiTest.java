@@ -3,12 +3,15 @@ package meridian.testkit.http;
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Files;
 import java.util.List;
 import java.util.UUID;
 import meridian.gateway.store.SandboxFile;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.transport.process.DurableFiles;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -76,6 +79,21 @@ class SafeLettersApiTest extends FollowUpsOverHttp {
         awaitStatus("message_not_saved", "B02", returnOf(payment, "09", "Agt"));
 
         assertTrue(next("B03", "pacs.004", payment).path("xml").asString().contains("pacs.004.001.09"));
+    }
+
+    @Test
+    @KnownBug("its message is on one disk")
+    void theRecordCallsAReturnFinalOnlyOnceItsMessageIsSafe() throws Exception {
+        UUID payment = pay(randomUUID(), "B01-9", "B02-9", "5");
+        awaitStatus("message_not_saved", "B02", pacs004("M", part("R", payment, "4")));
+        var row = new String[] {""};
+        SmallLedger.await("its row", () -> {
+            row[0] = ledger.asBank("B02/read", "/v1/payments?type=pacs.004&id=" + payment, null)
+                    .text();
+            return row[0].contains("\"height\"");
+        });
+
+        ExpectedFailure.promise(() -> assertFalse(row[0].contains("ACSC"), "its message is on one disk"));
     }
 
     /// Nothing shows that such a text is the one that was sealed, so it cannot be sent.

@@ -18,6 +18,7 @@ import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Ticket;
 import meridian.gateway.store.CreditFloor;
+import meridian.gateway.store.Spool;
 import meridian.testkit.KnownBug;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.invariant.Restitution.Part;
@@ -159,6 +160,28 @@ class MessageHorizonTest {
         assertEquals(Verdict.PAID, send(offerOf(10), text).verdict());
         consortium().runFor(ofSeconds(10));
         assertEquals(List.of(), banks.take(banks.payee));
+    }
+
+    /// As an earlier release did after seven days.
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aResendDeliversAMessageThatWasGivenUpAlthoughItsCreditIsForgotten(boolean keepsCredits) {
+        String text = systems().pacs009(offerOf(10), PAYEE, 10);
+        systems().resume(banks.payee);
+        assertEquals(Verdict.PAID, send(offerOf(10), text).verdict());
+        forget();
+        for (SimGateway each : List.of(banks.payer, banks.payee)) {
+            each.kill();
+            for (Spool.Side side : Spool.Side.values()) each.spool().items(side).forEach(each.spool()::remove);
+        }
+        banks.restart(banks.payer);
+        restart(banks.payee, keepsCredits);
+        consortium().runFor(ofSeconds(30));
+        assertFalse(banks.take(banks.payee).contains("pacs.009 10"));
+
+        assertEquals(Verdict.PAID, send(offerOf(10), text).verdict());
+        consortium().runFor(ofSeconds(10));
+        assertEquals(List.of("pacs.009 10"), banks.take(banks.payee));
     }
 
     @Test

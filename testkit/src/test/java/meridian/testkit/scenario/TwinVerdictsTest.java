@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static meridian.testkit.simulation.OfferTraffic.PAYEE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -11,6 +12,8 @@ import java.util.List;
 import meridian.gateway.inbox.Delivery;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Ticket;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimGateway;
@@ -104,6 +107,24 @@ class TwinVerdictsTest {
 
         assertEquals(isPaid ? ACCEPTED : Verdict.rejected("AC04", "rejected_by_payee"), answerTo(yes));
         assertEquals(isPaid ? new Verdict("ACSC", "", "paid_though_rejected") : REJECTED, answerTo(no));
+    }
+
+    @Test
+    @KnownBug("the rejection was taken")
+    void aVerdictThatWasTakenOutlivesARestartOfBothGateways() {
+        Ticket ticket = offeredAtBoth();
+        var lost = consortium.network().drop(sent -> sent.isTo(banks.payer));
+        assertEquals(REJECTED, answerTo(say(one, ticket, REJECTION)));
+        consortium.runFor(ofMillis(200));
+        List.of(one, other).forEach(SimGateway::kill);
+        lost.end();
+        banks.restart(one);
+        consortium.runFor(ofSeconds(5));
+
+        var _ = answerTo(say(one, ticket, ACCEPTANCE));
+
+        boolean isPaid = isPaidInTheEnd();
+        ExpectedFailure.promise(() -> assertFalse(isPaid, "the rejection was taken"));
     }
 
     /// Nor is there an outcome to wait for.
