@@ -163,8 +163,10 @@ final class TwinVerdicts {
         twins.values().removeIf(twin -> nowNanos - twin.heardNanos > TWIN_NANOS);
         while (!rounds.isEmpty() && nowNanos - rounds.firstEntry().getValue().sentNanos > MEMORY_NANOS)
             rounds.pollFirstEntry();
+        while (!ahead.isEmpty() && nowNanos - ahead.firstEntry().getValue().heardNanos > MEMORY_NANOS)
+            ahead.pollFirstEntry();
         for (int from = 0; from < untold.size(); from += Note.Verdicts.MOST)
-            tell(List.copyOf(untold.subList(from, Math.min(untold.size(), from + Note.Verdicts.MOST))));
+            tell(new ArrayList<>(untold.subList(from, Math.min(untold.size(), from + Note.Verdicts.MOST))));
         untold.clear();
     }
 
@@ -231,6 +233,8 @@ final class TwinVerdicts {
             if (!round.contested.contains(offer.terms.ticket().ref()))
                 requireNonNull(offer.standing).isConfirmed = true;
         }
+        // The round stays, since a late answer shows that its twin is back.
+        round.offers.clear();
         review();
     }
 
