@@ -23,6 +23,7 @@ The folder mark of version 5 is now `format-7`, because the preview knew `format
 
 **A wrong first step.** The check was first made under every version. But 4.0.0 wrote random bytes where the branch now is, and `RulesSwitchTest` showed that its openings were then refused under version 3.
 
-**Cost.** A leader of the preview loses its view when it proposes such an opening. The code for spares of 4.0.0 is gone.
+**Cost.** A leader of the preview loses its view when it proposes such an opening. An independent test of this cure showed more: with such a member and such a gateway left behind, the loss of one more member of four stopped the ledger for the remaining 58 s of the run.
+So that member counts as down, as a node of any earlier release does after a switch. The code for spares of 4.0.0 is gone.
 
 **Tests.** `PreviewGatewayTest`, and `RulesSwitchTest.anEarlierSparePaysThroughAnUpgradedWriterOnlyUntilTheSwitch`. Both failed without the cure. The drill `upgrade` now starts from the real preview, and asks its gateway to pay after the switch.
