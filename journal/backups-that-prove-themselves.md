@@ -26,3 +26,5 @@
 **Wrong at first.** A list that was misread with one bit flipped still counted in a sweep, which then removed the piece that the true list names. Its origin was also noted as taken in, although a flipped name could hide a file. Both came to light while the faults for `BackupSeedsTest` were being chosen. A failed backup also had to delete its predecessor's manifest before the next could begin, so two failures in a bucket that refuses deletes stopped all backups until a restart.
 
 **Cost.** A backup by hand reads its files once more, and its check needs the salt secret. A gateway fetches the tables of a twin that has been silent for an hour, once. A gateway that is renamed tells of every credit again. A process holds up to 256 connections to a bucket.
+
+**Left.** A gateway's first backup of its tables after a start reads every manifest of a pile once, to learn which origins it may forget. A restore does not check the free space. `/health` does not look at the inbox, since a gateway can pay while that opens.

@@ -113,6 +113,7 @@ final class BackupShelf {
     private final BackupSecrets secrets;
     private final InstantSource clock;
     private final LongSupplier nanos;
+    private final Vigil removals;
     private final String folder;
     private final String manifests;
     private final String pieces;
@@ -138,6 +139,7 @@ final class BackupShelf {
         this.secrets = secrets;
         this.clock = clock;
         this.nanos = nanos;
+        removals = new Vigil(nanos);
         folder = series.folderOf(owner.domain().ledger(), owner.bank());
         manifests = folder + "/manifests";
         pieces = folder + "/pieces";
@@ -249,16 +251,19 @@ final class BackupShelf {
     /// Those of a published manifest's pieces that the store says it has, and that nobody will remove.
     Set<Hash> listedOf(Manifest manifest) throws ObjectStoreException {
         Set<Hash> listed = manifest.hashes();
-        for (String removal : namesIn(manifests, REMOVAL)) requireNoneIn(removal, listed);
+        List<String> announced = namesIn(manifests, REMOVAL);
+        removals.keepOnly(announced);
+        for (String removal : announced) requireNoneIn(removal, listed);
         listed.retainAll(pieces());
         return listed;
     }
 
     /// A list that a failure has left behind binds nobody once it is twice as old as a removal may last.
     private void requireNoneIn(String removal, Set<Hash> needed) throws ObjectStoreException {
-        boolean isOver =
-                removal.endsWith(ownRemovals) || clock.millis() - millisOf(removal) > 2 * RENEW_AFTER.toMillis();
-        if (isOver) {
+        // Its maker's clock may be far ahead.
+        long ageMillis = Math.max(
+                clock.millis() - millisOf(removal), removals.of(removal).toMillis());
+        if (removal.endsWith(ownRemovals) || ageMillis > 2 * RENEW_AFTER.toMillis()) {
             var _ = tryToWithdraw(removal);
             return;
         }

@@ -122,7 +122,7 @@ final class KeptIntake implements SealedBackups.Taker {
         Duration kept = other.maker().isSelf() ? SealedBackups.UNUSED_AFTER : KeptBackups.ORPHANS_KEPT;
         return watched.compareTo(SealedBackups.UNUSED_AFTER) > 0
                 && other.unused().compareTo(kept) > 0
-                && (taken.contains(other.name()) || (other.maker() == Maker.TWIN && rows.has(other.name())));
+                && (taken.contains(keyOf(other)) || (other.maker() == Maker.TWIN && rows.has(other.name())));
     }
 
     @Override
@@ -130,7 +130,7 @@ final class KeptIntake implements SealedBackups.Taker {
         if (isNew) foundWhileNew.add(backup.name());
         if (backup.maker() != Maker.TWIN) {
             if (backup.unused().compareTo(oldest) > 0) oldest = backup.unused();
-            return !taken.contains(backup.name());
+            return !taken.contains(keyOf(backup));
         }
         boolean isWanted = isOrphan(backup) ? !rows.has(backup.name()) : foundWhileNew.contains(backup.name());
         wantsATwins |= isWanted;
@@ -156,7 +156,7 @@ final class KeptIntake implements SealedBackups.Taker {
         boolean isInherited = foundWhileNew.remove(backup.name());
         if (!takesAllOf(backup)) return;
         var names = new ArrayList<>(earlier);
-        names.add(backup.name());
+        names.add(keyOf(backup));
         if (backup.maker() == Maker.TWIN) names.forEach(name -> rows.note(name, System.currentTimeMillis()));
         else taken.addAll(names);
         if (backup.maker() == Maker.SELF && (isInherited || backup.origin() == line)) own.addAll(names);
@@ -179,6 +179,11 @@ final class KeptIntake implements SealedBackups.Taker {
                 .filter(each -> each.getKey().maker() == maker)
                 .map(Map.Entry::getValue)
                 .toList();
+    }
+
+    /// A list that is not authentic may have been misread, so its name alone does not say what was taken.
+    private static String keyOf(Stored backup) {
+        return backup.maker() == Maker.UNKNOWN ? backup.name() + " " + backup.origin() : backup.name();
     }
 
     private static boolean takesAllOf(Stored backup) {

@@ -218,6 +218,8 @@ class BackupSeedsTest {
     private void healAndCheck() {
         story.add("all is checked");
         bucket.rule = Rule.HONEST;
+        // A removal that was cut short binds the other gateway for ten minutes after it has first seen it.
+        sites.forEach(Site::backUp);
         pass(Duration.ofMinutes(61));
         for (Site site : sites) assertTrue(site.keepUp(), "it does not come back");
         for (Site site : sites) {

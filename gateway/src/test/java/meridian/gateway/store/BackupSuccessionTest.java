@@ -222,6 +222,8 @@ class BackupSuccessionTest {
         if (kind.equals("pieces")) assertNotNull(wiped.kept.problem());
 
         bucket.rule = Rule.HONEST;
+        // A list that was misread may look whole, and is then read again only at the hourly look.
+        if (kind.equals("manifests") && answer == Answer.FALSE) clocks.pass(Duration.ofHours(1));
         wiped.keptUp().tables.takeInStrays();
         assertEquals(List.of(letter(Side.FROM, 1)), wiped.rows().items());
         assertTrue(wiped.hasPartiesOf(5));
@@ -259,6 +261,23 @@ class BackupSuccessionTest {
         spare.keeping(HIGH).paid(9).keeping(HIGH).paid(10);
 
         assertTrue(bucket.objects.keySet().containsAll(before));
+    }
+
+    @Test
+    void aRemovalThatAFastClockHasLeftUnfinishedStopsNoBackupForLong() throws IOException {
+        Life writer = new Life(WRITER).keeping(LOW, letter(1));
+        String list = bucket.namesOf("kept", "manifests").getFirst();
+        long aheadMs = clocks.wall().plus(Duration.ofDays(40)).toEpochMilli();
+        var doomed = new Writer();
+        for (String piece : bucket.namesOf("kept", "pieces"))
+            doomed.put(Hash.fromHex(piece.substring(piece.lastIndexOf('/') + 1)));
+        String removal = list.substring(0, list.lastIndexOf('/') + 1) + aheadMs + "-" + UUID.randomUUID() + ".removing";
+        bucket.objects.put(removal, doomed.toBytes());
+        assertFalse(writer.kept.backUpNow(() -> true).join());
+
+        clocks.pass(Duration.ofMinutes(11));
+
+        assertTrue(writer.kept.backUpNow(() -> true).join());
     }
 
     @Test
@@ -304,8 +323,9 @@ class BackupSuccessionTest {
     void aRestoreFindsTheNewestBehindAnyNumberOfOthers() throws Exception {
         Life writer = new Life(WRITER).paid(5);
         String early = bucket.namesOf("tables", "manifests").getFirst();
+        long earlyMs = clocks.wall().minusSeconds(3000).toEpochMilli();
         for (int i = 1; i <= 300; i++) {
-            String name = early.substring(0, early.lastIndexOf('/') + 1) + i + "-" + UUID.randomUUID();
+            String name = early.substring(0, early.lastIndexOf('/') + 1) + (earlyMs - i) + "-" + UUID.randomUUID();
             bucket.objects.put(name, requireNonNull(bucket.objects.get(early)));
         }
         writer.paid(9);
