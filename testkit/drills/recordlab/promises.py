@@ -46,6 +46,7 @@ class Audit:
         self.checked: Counter[str] = Counter()
         self.broken: defaultdict[str, list[str]] = defaultdict(list)
         self.rows = {row.place: row for row in record.rows}
+        self.ended_ids = {row.id for row in record.unpaid}
         self.by_id = grouped(record.rows, lambda row: (bank_of(row.payer), row.id))
         self.payments = grouped((row for row in record.rows if is_payers(row.payer)), lambda row: case_of(row.payee))
         self.returns = grouped((row for row in record.rows if not is_payers(row.payer)), lambda row: case_of(row.payer))
@@ -145,7 +146,10 @@ class Audit:
                 self.hold("a rejection has its cause", self.has_cause(answer), answer, *self.payments.get(answer.order.case, []))
             elif answer.reason in ("possible_duplicate", "content_not_compared"):
                 likes = [other for other in self.orders[answer.order.case] if other != answer.order and other.bank == answer.order.bank]
-                self.hold("only a copy is held", likes or self.payments.get(answer.order.case), answer)
+                has_ended = any(each.is_final for other in likes for each in self.sendings[other])
+                # A system that gives up may never hear how its text has ended, but the ledger then has its id.
+                is_used = any(each.id in self.ended_ids for other in likes for each in self.sendings[other])
+                self.hold("a copy is held only behind one that ends", has_ended or is_used or self.payments.get(answer.order.case), answer)
         for answers in self.sendings.values():
             for answer in (each for each in answers if each.code in LAPSES):
                 self.hold("nothing lapses before its deadline", answer.ended + EARLY_S >= min(each.deadline for each in answers)

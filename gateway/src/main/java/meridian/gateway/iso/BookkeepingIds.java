@@ -3,6 +3,7 @@ package meridian.gateway.iso;
 import java.util.UUID;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.operation.Reference;
 
 /// The ids of the cancels by which a bank's gateways tell each other, and their successors, what no disk may lose.
 public final class BookkeepingIds {
@@ -25,9 +26,11 @@ public final class BookkeepingIds {
     }
 
     /// The same for a further text under that id.
-    static UUID ofClosing(UUID payment, Hash content) {
+    ///
+    /// @param seal of that closing, with the text's names
+    static UUID ofClosing(UUID payment, Reference seal) {
         return Ids.derived(Sha256.of(
-                "further-closing/1", out -> out.text(payment.toString()).put(content)));
+                "further-closing/1", out -> out.text(payment.toString()).put(seal)));
     }
 
     /// Is used once the bank's queue may go on after the restart ceremony with this order.

@@ -23,7 +23,7 @@ public record ByBank(
     private static final long QUARTER_MS = Duration.ofMinutes(15).toMillis();
 
     /// From when the limit runs. A resend has the same stamp, and so the same deadline. A stamp with no offset is
-    /// read in whichever zone makes it recent. If none does, or it lies far ahead, the limit runs from now. It is
+    /// read in the zone that makes it youngest. If it lies far ahead in every zone, the limit runs from now. It is
     /// empty if the stamp is no time, since the message may then be of any age.
     OptionalLong startOf(Identity identity, long nowMs) {
         if (identity.created().isEmpty()) return OptionalLong.of(nowMs);
@@ -35,6 +35,7 @@ public record ByBank(
         if (stamp.earliestMs() > nowMs + SKEW_MS) return nowMs;
         if (stamp.earliestMs() == stamp.latestMs()) return Math.max(0, stamp.latestMs());
         long aheadMs = Math.floorMod(stamp.earliestMs() - nowMs + SKEW_MS, QUARTER_MS) - SKEW_MS;
-        return aheadMs <= SKEW_MS && nowMs + aheadMs <= stamp.latestMs() ? nowMs + aheadMs : nowMs;
+        long youngestMs = nowMs + (aheadMs <= SKEW_MS ? aheadMs : aheadMs - QUARTER_MS);
+        return Math.max(0, Math.min(youngestMs, stamp.latestMs()));
     }
 }

@@ -61,7 +61,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
         }
         // A new try under another UETR may pay, and this may be its copy too. So it is not rejected itself.
         if (rejected != null) answers.add(held(own, sent));
-        for (Kin kin : Stream.of(inIndex, earlier.kinInIndex(sent), earlier.kinInFeed(sent))
+        for (Kin kin : Stream.of(inIndex, kinship.flaggedCopies(), earlier.kinInIndex(sent), earlier.kinInFeed(sent))
                 .flatMap(List::stream)
                 .sorted(Comparator.comparing(each -> !each.isSure()))
                 .toList()) {
@@ -124,8 +124,9 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
     /// What its id holds rejects it only if no name of it has paid, and none can.
     private Decision unpaid(Instruction sent, Settlement ofItsId, Stored holder, Others others, SaltKeys keys) {
         Finality own = Finality.of(holder, keys, false);
-        boolean isAnothers = ofItsId.answer().status() == Status.CONFLICT;
-        boolean lacksNames = isAnothers || own instanceof Finality.Unclosed;
+        boolean isFurther = ofItsId.answer().status() == Status.CONFLICT
+                || new Kinship(sent, payers).lacksItsMessageNameIn(holder.operation());
+        boolean lacksNames = isFurther || own instanceof Finality.Unclosed;
         boolean restsWithACopy = others.mayHavePaid(sent)
                 || own instanceof Finality.AsAnother
                 || (lacksNames && others.rejected != null);
@@ -133,7 +134,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
             return new Decision.Repeat(others.notedIn(isRejection(ofItsId) ? held(ofItsId.id(), sent) : ofItsId));
         boolean closes = lacksNames && isRejection(ofItsId) && whyNotEnded(sent, holder) == null;
         Settlement answer = others.notedIn(ofItsId);
-        return closes ? new Decision.Close(answer, sent, isAnothers) : new Decision.Repeat(answer);
+        return closes ? new Decision.Close(answer, sent, isFurther) : new Decision.Repeat(answer);
     }
 
     private static boolean isRejection(Settlement settlement) {
@@ -143,7 +144,9 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
     /// Its own first, and then every other under which this bank may have settled it.
     public List<UUID> idsOf(Instruction sent) {
         List<UUID> all = ownIdsOf(sent);
-        addIds(all, new Kinship(sent, payers).inIndex());
+        var kinship = new Kinship(sent, payers);
+        addIds(all, kinship.inIndex());
+        addIds(all, kinship.flaggedCopies());
         addIds(all, earlier.kinInIndex(sent));
         return all;
     }

@@ -156,9 +156,9 @@ public sealed interface Decision {
         }
 
         public Operation operation(Payers payers) {
+            Reference seal = Seal.ending(Stored.closing(id()), new Kinship(sent, payers).namesEnded());
             return new Operation.Cancel(
-                    isFurther ? BookkeepingIds.ofClosing(id(), sent.content()) : BookkeepingIds.ofClosing(id()),
-                    Seal.ending(Stored.closing(id()), new Kinship(sent, payers).namesEnded()));
+                    isFurther ? BookkeepingIds.ofClosing(id(), seal) : BookkeepingIds.ofClosing(id()), seal);
         }
     }
 

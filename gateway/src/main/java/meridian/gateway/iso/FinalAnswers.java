@@ -30,7 +30,8 @@ public final class FinalAnswers {
             @Nullable AccountId from,
             @Nullable AccountId to,
             int payee,
-            @Nullable Obstacle obstacle) {}
+            @Nullable Obstacle obstacle,
+            String message) {}
 
     private final SequencedMap<Key, Settlement> payments = new LinkedHashMap<>();
 
@@ -70,7 +71,10 @@ public final class FinalAnswers {
 
         @Override
         public @Nullable Settlement recall(Instruction sent) {
-            return recall(payments, keyOf(sent));
+            Settlement known = recall(payments, keyOf(sent, false));
+            return known != null || !sent.identity().isBridgedByItsMessage()
+                    ? known
+                    : recall(payments, keyOf(sent, true));
         }
 
         private @Nullable Settlement recall(SequencedMap<Key, Settlement> answers, Key key) {
@@ -83,7 +87,8 @@ public final class FinalAnswers {
 
         @Override
         public Settlement keep(Instruction sent, Settlement found) {
-            return keep(payments, keyOf(sent), found);
+            boolean isPaid = found.answer().isApplied() || recall(payments, keyOf(sent, false)) != null;
+            return keep(payments, keyOf(sent, !isPaid && sent.identity().isBridgedByItsMessage()), found);
         }
 
         @Override
@@ -91,7 +96,7 @@ public final class FinalAnswers {
             Hash content = sent.transaction().content();
             return keep(
                     returns,
-                    new Key(keys, gateway.lineage(), sent.id(), content, false, null, null, Payers.NONE, null),
+                    new Key(keys, gateway.lineage(), sent.id(), content, false, null, null, Payers.NONE, null, ""),
                     found);
         }
 
@@ -110,7 +115,8 @@ public final class FinalAnswers {
             return found;
         }
 
-        private Key keyOf(Instruction sent) {
+        /// @param isOfItsMessage for a rejection, which has taken the name of that message alone
+        private Key keyOf(Instruction sent, boolean isOfItsMessage) {
             Identity identity = sent.identity();
             return new Key(
                     keys,
@@ -121,7 +127,8 @@ public final class FinalAnswers {
                     sent.from(),
                     sent.to(),
                     sent.payeeBank(),
-                    sent.obstacle());
+                    sent.obstacle(),
+                    isOfItsMessage ? "\n" + identity.messageId() : "");
         }
     }
 }

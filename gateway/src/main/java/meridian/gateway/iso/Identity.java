@@ -87,6 +87,11 @@ public record Identity(
         return hasUetr() || !transactionId().isEmpty();
     }
 
+    /// Whether a copy that has lost its UETR finds it only by its `MsgId`, which a resend may change.
+    public boolean isBridgedByItsMessage() {
+        return !identifiers.isEmpty() && Naming.of(this) == Naming.UETR;
+    }
+
     /// The day by which its payer is found. With a UETR `CreDtTm` is no content, so it cannot count.
     public LocalDate day() {
         return parsed(dayText());

@@ -103,8 +103,41 @@ public final class Kinship {
         var all = new ArrayList<Kin>();
         if (!identity.identifiers().isEmpty()) addByName(all, identity.daysOfCopies(), marksSought());
         if (own == Naming.TX_ID && !day.isEmpty()) all.add(withNoDay());
+        if (own == Naming.BOTH && identity.isFlagged()) addUnderOtherUetrs(all, byTxId().sought());
         for (UUID id : sent.variants().idsInOtherZones()) all.add(new Kin(id, false));
         return all;
+    }
+
+    /// Where that index may have a flagged copy of it that was given another UETR, and has paid first. One that was
+    /// rejected does not count, since this may be its new try.
+    public List<Kin> flaggedCopies() {
+        if (own != Naming.BOTH || identity.isFlagged()) return List.of();
+        var all = new ArrayList<Kin>(1);
+        addUnderOtherUetrs(all, List.of(FLAGGED));
+        return all;
+    }
+
+    /// Some systems draw a UETR for each attempt, so a flag counts for more than that. A `TxId` is used again on later
+    /// days, so only its own day is tried.
+    private void addUnderOtherUetrs(List<Kin> all, List<String> qualifiers) {
+        if (day.isEmpty()) return;
+        NameStem stem = byTxId();
+        for (String each : qualifiers) all.add(new Kin(idOf(ownName(stem, each)), false));
+    }
+
+    /// Whether this operation has taken the one name that a text with a UETR and no `TxId` has beside its id. Its
+    /// `MsgId` is no content, so that can differ in a resend. What has no names at all is judged by [Finality].
+    boolean lacksItsMessageNameIn(Operation ended) {
+        if (!identity.isBridgedByItsMessage()) return false;
+        long name = left().getFirst();
+        return switch (ended) {
+            case Operation.Transfer declined ->
+                declined.reference().isLongSeal() && !Seal.carries(declined.reference(), name);
+            case Operation.Cancel cancel ->
+                SealNames.areTakenBy(cancel.reference())
+                        && !Seal.carries(cancel.reference(), namesEnded().getFirst());
+            default -> false;
+        };
     }
 
     /// Where that index may have an original that had one of these dates.

@@ -77,6 +77,15 @@ public record Seal(Reference reference, String salt, int mask, long checkKey) {
                 bytes.putLong(TAIL_AT - SealNames.CHECK_BYTES, names.getFirst()).array());
     }
 
+    /// Whether a long seal has these 8 bytes after its count.
+    static boolean carries(Reference stored, long name) {
+        var bytes = ByteBuffer.wrap(stored.bytes()).position(TAIL_AT - SealNames.CHECK_BYTES);
+        while (bytes.hasRemaining()) {
+            if (bytes.getLong() == name) return true;
+        }
+        return false;
+    }
+
     /// The reference of the transfer.
     ///
     /// @param schema see [Variants#version]

@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import meridian.client.Await;
 import meridian.client.Status;
+import meridian.gateway.iso.Identity;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Settlement;
@@ -230,9 +231,18 @@ final class PayerShard implements Shard.Worker<Runnable> {
         for (Slot slot : payment.slots) {
             PayTerms terms = slot.part().terms;
             if (slot.hasBegunIt) slot.answer(settlement, payment.machine.verdict());
-            else if (isLeftPending) begin(List.of(slot), terms, new Cohort(null));
+            else if (isLeftPending || lacksItsNames(slot, payment, settlement))
+                begin(List.of(slot), terms, new Cohort(null));
             else slot.answer(settlement.asReplay(), payment.machine.verdict());
         }
+    }
+
+    /// A rejection has not taken the name of a resend that came in another message.
+    private static boolean lacksItsNames(Slot joined, OpenPayment payment, Settlement settlement) {
+        Identity its = joined.plan.sent().identity();
+        return Verdict.of(settlement.answer()).isRejection()
+                && its.isBridgedByItsMessage()
+                && !its.messageId().equals(payment.sent().identity().messageId());
     }
 
     /// An outcome counts where it was brought about, and whatever is left open counts each time.

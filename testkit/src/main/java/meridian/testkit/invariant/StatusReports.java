@@ -42,6 +42,7 @@ public final class StatusReports {
         Sent other = settled.putIfAbsent(sent.id(), sent);
         STATUS_IS_OF_WHAT_WAS_SENT.require(
                 other == null || other.equals(sent), () -> "one payment settled " + other + " and " + sent);
+        requireNotHeldIfSettled(sent.id());
         Placement placement = banks.placementOf(bank, sent.id());
         STATUS_IS_OF_WHAT_WAS_SENT.require(
                 placement != null
@@ -63,6 +64,12 @@ public final class StatusReports {
         STATUS_IS_OF_WHAT_WAS_SENT.require(
                 !checker.isWithinFaultModel() || hasPaidAsMuch(sent), () -> sent + " is held, and its id has not paid");
         held.add(sent);
+        requireNotHeldIfSettled(sent.id());
+    }
+
+    private void requireNotHeldIfSettled(UUID id) {
+        Sent paid = settled.get(id);
+        STATUS_IS_OF_WHAT_WAS_SENT.require(paid == null || !held.contains(paid), () -> paid + " was ACSC, and is held");
     }
 
     private boolean hasPaidAsMuch(Sent sent) {

@@ -164,6 +164,9 @@ public final class TravellingMessages {
                 String first = places.putIfAbsent(original, applied.group(1));
                 require(first == null || first.equals(applied.group(1)), original, "has applied twice");
             }
+            boolean isHeld = report.contains("possible_duplicate") && report.contains("already applied at");
+            if (isSameContent && isHeld)
+                require(!"ACSC".equals(finalStatuses.get(original)), original, "was ACSC, and is held");
             if (status.group(1).equals("RJCT")) refunded.add(original);
             require(!refunded.contains(original) || !places.containsKey(original), original, "was refunded and paid");
             if (status.group(1).equals("PDNG") || !isSameContent) return;

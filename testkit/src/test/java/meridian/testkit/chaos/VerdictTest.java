@@ -258,7 +258,8 @@ class VerdictTest extends DoctoredRecords {
     @ParameterizedTest
     @CsvSource({
         "PLAIN, ACSC, '', 40/0, true",
-        "OTHER_DATE, PDNG, '', '', true",
+        "OTHER_DATE, HELD, '', '', true",
+        "PLAIN, HELD, '', '', false",
         "OTHER_CURRENCY, RJCT, AM05, '', true",
         "OTHER_DATE, RJCT, AM05, '', false",
         "OTHER_DATE, RJCT, DS02, '', false",
@@ -290,6 +291,12 @@ class VerdictTest extends DoctoredRecords {
         run.report(wording, "RJCT", code, place, wording);
         if (isRight) assertBreaks();
         else assertBreaks(Promise.STATUS_TRUE);
+    }
+
+    @Test
+    void aHoldBehindNothingIsFound() throws IOException {
+        run.report(Wording.PLAIN, "HELD", "", "", Wording.PLAIN);
+        assertBreaks(Promise.STATUS_TRUE);
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import meridian.gateway.iso.Message;
+import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Seal;
@@ -127,6 +128,10 @@ class CopiesTest {
             return (hasUetr && other.hasUetr) || (hasTxId() && other.hasTxId()) || isRebulked == other.isRebulked;
         }
 
+        boolean outweighsTheUetrOf(Form other) {
+            return hasUetr && other.hasUetr && hasTxId() && other.hasTxId() && (isFlagged || other.isFlagged);
+        }
+
         boolean isNamed() {
             return hasUetr || hasTxId();
         }
@@ -180,6 +185,60 @@ class CopiesTest {
     @CsvSource({"3, true", "4, false", "5, true", "5, false"})
     void noCopyOfARejectedPaymentPays(int rules, boolean isDeclined) {
         new Run(rules).copiesOfRejections(isDeclined);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norDoesTheCopyOfItsResendInAnotherMessage(boolean isDeclined) {
+        var run = new Run(5);
+        Form byUetr = Run.plain(true, Field.ABSENT, Field.GIVEN, Spelling.BIC);
+        String sent = run.xml(byUetr, run.names(1));
+        if (isDeclined) run.change(Kind.FREEZE);
+        for (String each : List.of(sent, sent.replace("M 1", "N")))
+            assertTrue(run.send(isDeclined ? each : Run.flawed(each)).contains("RJCT"));
+        if (isDeclined) run.change(Kind.UNFREEZE);
+
+        String report = run.send(sent.replace("M 1", "N").replaceAll("<UETR>.*</UETR>", ""));
+        assertTrue(report.contains("one like it was rejected at"), report);
+    }
+
+    @Test
+    @KnownBug("expected: <0> but was: <1>")
+    void norDoesTheCopyOfWhatAnEarlierReleaseRejected() {
+        var run = new Run(4);
+        String sent = run.xml(Run.plain(true, Field.GIVEN, Field.GIVEN, Spelling.BIC), run.names(1));
+        Seal seal = new SaltKeys(List.of(Hash.ZERO)).seal(Run.read(sent).content());
+        run.carryOut(new Operation.Cancel(run.names(1).uetr, seal.rejecting(Obstacle.PAYEE_SILENT)));
+        assertTrue(run.send(sent).contains("AB05"));
+        var _ = run.send(sent.replaceAll("<UETR>.*</UETR>", ""));
+
+        ExpectedFailure.promise(() -> assertEquals(0, run.payeesBalance() - run.before));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFlaggedCopyWithAnotherUetrPaysOnceUnlessItIsSentWithNoFlag(boolean comesFirst) {
+        var run = new Run(5);
+        String original = run.xml(Run.plain(true, Field.GIVEN, Field.GIVEN, Spelling.BIC), run.names(1));
+        var flagged = new Form(true, Field.GIVEN, Field.GIVEN, Spelling.BIC, true, true, true, " ", "08");
+        String copy = run.xml(flagged, run.names(1).withUetr(new UUID(8, 1)));
+
+        assertTrue(run.send(comesFirst ? copy : original).contains("ACSC"));
+        assertTrue(run.send(comesFirst ? original : copy).contains("one like it has paid"));
+        assertEquals(1, run.payeesBalance() - run.before);
+        if (!comesFirst)
+            assertTrue(run.send(copy.replaceAll("<AppHdr>.*</AppHdr>", "")).contains("ACSC"));
+    }
+
+    @Test
+    void aNewTryOfAFlaggedRejectionPays() {
+        var run = new Run(5);
+        var flagged = new Form(true, Field.GIVEN, Field.GIVEN, Spelling.BIC, true, true, false, " ", "08");
+        assertTrue(run.send(Run.flawed(run.xml(flagged, run.names(1)))).contains("RJCT"));
+
+        Form plain = Run.plain(true, Field.GIVEN, Field.GIVEN, Spelling.BIC);
+        assertTrue(run.send(run.xml(plain, run.names(1).withUetr(new UUID(8, 1))))
+                .contains("ACSC"));
     }
 
     @Test
@@ -341,6 +400,7 @@ class CopiesTest {
             for (int number = 0; number < PAIRS; number++) {
                 Form first = Form.any(dice);
                 Form second = Form.any(dice);
+                while (first.outweighsTheUetrOf(second)) second = Form.any(dice);
                 Names names = names(number);
                 Names other = another(names, first, second);
                 for (String report : send(xml(first, other), xml(second, names), dice.chance(0.5)))
@@ -379,16 +439,15 @@ class CopiesTest {
 
         void retries() {
             var retries = new ArrayList<Written>();
-            carryOut(new Operation.AccountChange(Kind.FREEZE, consortium.bank(0).newId(), FROM));
+            change(Kind.FREEZE);
             while (retries.size() < PAIRS / 4) {
                 Form form = Form.any(dice);
-                if (!form.hasUetr) continue;
+                if (!form.hasUetr || form.outweighsTheUetrOf(form)) continue;
                 Names names = names(retries.size());
                 assertTrue(send(xml(form, names)).contains("RJCT"));
                 retries.add(new Written(form, names.withUetr(new UUID(8, retries.size()))));
             }
-            carryOut(new Operation.AccountChange(
-                    Kind.UNFREEZE, consortium.bank(0).newId(), FROM));
+            change(Kind.UNFREEZE);
             for (Written retry : retries) {
                 assertTrue(send(xml(retry.form, retry.names)).contains("ACSC"), retry.toString());
                 var _ = send(xml(copyOf(retry.form), retry.names));
@@ -399,16 +458,12 @@ class CopiesTest {
         void copiesOfRejections(boolean isDeclined) {
             List<Form> originals =
                     Stream.generate(() -> Form.any(dice)).limit(PAIRS / 2).toList();
-            if (isDeclined)
-                carryOut(new Operation.AccountChange(
-                        Kind.FREEZE, consortium.bank(0).newId(), FROM));
+            if (isDeclined) change(Kind.FREEZE);
             for (int number = 0; number < originals.size(); number++) {
                 String xml = xml(originals.get(number), names(number));
                 assertTrue(send(isDeclined ? xml : flawed(xml)).contains("RJCT"), xml);
             }
-            if (isDeclined)
-                carryOut(new Operation.AccountChange(
-                        Kind.UNFREEZE, consortium.bank(0).newId(), FROM));
+            if (isDeclined) change(Kind.UNFREEZE);
             for (int number = 0; number < originals.size(); number++) {
                 Form original = originals.get(number);
                 Form copy = copyOf(original);
@@ -430,6 +485,10 @@ class CopiesTest {
                 if (reports.contains("ACSC")) paid++;
             }
             assertEquals(paid, payeesBalance() - before);
+        }
+
+        private void change(Kind kind) {
+            carryOut(new Operation.AccountChange(kind, consortium.bank(0).newId(), FROM));
         }
 
         private static String flawed(String xml) {

@@ -62,7 +62,13 @@ final class Reports {
         });
     }
 
-    private String flawIn(List<Report> told, List<String> paid) {
+    private String flawIn(List<Report> all, List<String> paid) {
+        List<Report> told = all.stream().filter(each -> !isHeld(each)).toList();
+        for (Report held : all.stream().filter(Reports::isHeld).toList()) {
+            if (paid.isEmpty()) return "held behind nothing";
+            if (told.stream().anyMatch(each -> isSettled(each) && each.wording() == held.wording()))
+                return "a resend with another status";
+        }
         List<Report> settled = told.stream().filter(Reports::isSettled).toList();
         Set<String> places = settled.stream().map(Report::place).collect(Collectors.toSet());
         if (!paid.containsAll(places)) return "ACSC without a payment";
@@ -98,6 +104,10 @@ final class Reports {
             }
         }
         return "";
+    }
+
+    private static boolean isHeld(Report report) {
+        return report.status().equals(Report.HELD);
     }
 
     private static boolean isTwin(Report report) {

@@ -54,6 +54,9 @@ public sealed interface Event {
             String code,
             String place)
             implements Event {
+        /// In place of `PDNG`, where its id is said to have paid and a person is to look.
+        public static final String HELD = "HELD";
+
         /// Zero if it has no place.
         public long height() {
             return place.isEmpty() ? 0 : Long.parseLong(place.substring(0, place.indexOf('/')));

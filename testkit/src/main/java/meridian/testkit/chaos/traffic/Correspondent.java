@@ -74,7 +74,8 @@ final class Correspondent {
         for (int i = 0; i < Math.min(wordings.size(), reports.size()); i++) {
             String report = reports.get(i);
             Wording wording = wordings.get(i);
-            isFinal &= !text(report, "TxSts").equals("PDNG") || report.contains("this id has already applied at");
+            boolean isHeld = report.contains("possible_duplicate") && report.contains("this id has already applied at");
+            isFinal &= isHeld || !text(report, "TxSts").equals("PDNG");
             teller.recorder()
                     .add(at -> new Event.Report(
                             at,
@@ -83,7 +84,7 @@ final class Correspondent {
                             !uetr.isEmpty(),
                             wordings,
                             wording,
-                            text(report, "TxSts"),
+                            isHeld ? Event.Report.HELD : text(report, "TxSts"),
                             text(report, "Cd"),
                             text(report, "ClrSysRef")));
         }
