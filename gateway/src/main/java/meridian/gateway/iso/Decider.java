@@ -55,13 +55,17 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
         Stored rejected = null;
         var weighed = new HashSet<>(underOwnIds.stream().map(Stored::id).toList());
         List<Kin> inIndex = kinship.inIndex();
-        for (Kin kin : inIndex) {
+        List<Kin> underOtherUetrs = kinship.underOtherUetrs();
+        var sharingItsFate = new ArrayList<>(inIndex);
+        // With no flag, it is the new try of what was rejected under another UETR.
+        if (identity.isFlagged()) sharingItsFate.addAll(underOtherUetrs);
+        for (Kin kin : sharingItsFate) {
             Stored ended = SealNames.isOfAName(kin.id()) ? stored.get(SealNames.ended(kin.id())) : null;
             if (rejected == null && ended != null && !weighed.contains(ended.paymentId())) rejected = ended;
         }
         // A new try under another UETR may pay, and this may be its copy too. So it is not rejected itself.
         if (rejected != null) answers.add(held(own, sent));
-        for (Kin kin : Stream.of(inIndex, kinship.flaggedCopies(), earlier.kinInIndex(sent), earlier.kinInFeed(sent))
+        for (Kin kin : Stream.of(inIndex, underOtherUetrs, earlier.kinInIndex(sent), earlier.kinInFeed(sent))
                 .flatMap(List::stream)
                 .sorted(Comparator.comparing(each -> !each.isSure()))
                 .toList()) {
@@ -146,7 +150,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
         List<UUID> all = ownIdsOf(sent);
         var kinship = new Kinship(sent, payers);
         addIds(all, kinship.inIndex());
-        addIds(all, kinship.flaggedCopies());
+        addIds(all, kinship.underOtherUetrs());
         addIds(all, earlier.kinInIndex(sent));
         return all;
     }

@@ -103,26 +103,19 @@ public final class Kinship {
         var all = new ArrayList<Kin>();
         if (!identity.identifiers().isEmpty()) addByName(all, identity.daysOfCopies(), marksSought());
         if (own == Naming.TX_ID && !day.isEmpty()) all.add(withNoDay());
-        if (own == Naming.BOTH && identity.isFlagged()) addUnderOtherUetrs(all, byTxId().sought());
         for (UUID id : sent.variants().idsInOtherZones()) all.add(new Kin(id, false));
         return all;
     }
 
-    /// Where that index may have a flagged copy of it that was given another UETR, and has paid first. One that was
-    /// rejected does not count, since this may be its new try.
-    public List<Kin> flaggedCopies() {
-        if (own != Naming.BOTH || identity.isFlagged()) return List.of();
-        var all = new ArrayList<Kin>(1);
-        addUnderOtherUetrs(all, List.of(FLAGGED));
-        return all;
-    }
-
-    /// Some systems draw a UETR for each attempt, so a flag counts for more than that. A `TxId` is used again on later
-    /// days, so only its own day is tried.
-    private void addUnderOtherUetrs(List<Kin> all, List<String> qualifiers) {
-        if (day.isEmpty()) return;
+    /// Where that index may have it under another UETR. Some systems draw one for each attempt, so if either of the two
+    /// is flagged, their `TxId` counts for more. That is used again on later days, so only its own day is tried.
+    public List<Kin> underOtherUetrs() {
+        if (own != Naming.BOTH || day.isEmpty()) return List.of();
         NameStem stem = byTxId();
-        for (String each : qualifiers) all.add(new Kin(idOf(ownName(stem, each)), false));
+        var all = new ArrayList<Kin>(1);
+        for (String each : identity.isFlagged() ? stem.sought() : List.of(FLAGGED))
+            all.add(new Kin(idOf(ownName(stem, each)), false));
+        return all;
     }
 
     /// Whether this operation has taken the one name that a text with a UETR and no `TxId` has beside its id. Its
