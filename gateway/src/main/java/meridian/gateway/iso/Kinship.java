@@ -107,6 +107,32 @@ public final class Kinship {
         return all;
     }
 
+    /// Where that index may have it under another UETR. Some systems draw one for each attempt, so if either of the two
+    /// is flagged, their `TxId` counts for more. That is used again on later days, so only its own day is tried.
+    public List<Kin> underOtherUetrs() {
+        if (own != Naming.BOTH || day.isEmpty()) return List.of();
+        NameStem stem = byTxId();
+        var all = new ArrayList<Kin>(1);
+        for (String each : identity.isFlagged() ? stem.sought() : List.of(FLAGGED))
+            all.add(new Kin(idOf(ownName(stem, each)), false));
+        return all;
+    }
+
+    /// Whether this operation has taken the one name that a text with a UETR and no `TxId` has beside its id. Its
+    /// `MsgId` is no content, so that can differ in a resend. What has no names at all is judged by [Finality].
+    boolean lacksItsMessageNameIn(Operation ended) {
+        if (!identity.isBridgedByItsMessage()) return false;
+        long name = left().getFirst();
+        return switch (ended) {
+            case Operation.Transfer declined ->
+                declined.reference().isLongSeal() && !Seal.carries(declined.reference(), name);
+            case Operation.Cancel cancel ->
+                SealNames.areTakenBy(cancel.reference())
+                        && !Seal.carries(cancel.reference(), namesEnded().getFirst());
+            default -> false;
+        };
+    }
+
     /// Where that index may have an original that had one of these dates.
     public List<Kin> datedOn(List<String> days) {
         var all = new ArrayList<Kin>();
