@@ -23,6 +23,7 @@ All options were weighed by argument, and none was timed.
 **How the clients show a paid id.** The first try was a fourth status, `ALREADY_PAID`. A program that tests for `ACSC` and `PDNG` and refunds otherwise would have refunded on it. It is now `PDNG` with that code.
 
 **Wrong guesses.**
+- A rejection took its names from the credit, so `NOOR`, `AGNT` and `AC03` took none. An independent test of the fix had a copy without its `RtrId` pay after each. The names now come from the id that is quoted.
 - The agent of a return's own debtor was compared with the credited bank. The public CBPR+ return names another agent there, so only the account is compared.
 - Making an id beside other names decide the return's id looked simpler. But a text that an earlier release rejected would then have been paid, and its proof would have failed.
 

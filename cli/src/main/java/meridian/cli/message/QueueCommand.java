@@ -82,7 +82,11 @@ public final class QueueCommand extends CommandGroup {
                 each.endToEndId());
     }
 
-    @Command(name = "cancel", description = "Make sure that payments are never paid. It fails if any has been.")
+    @Command(
+            name = "cancel",
+            description =
+                    "Make sure that these ids never pay. It fails if any has. Send a payment again before you refund it,"
+                            + " since a copy with another id may pay.")
     void cancel(
             @Mixin Side side,
             @Parameters(index = "1..*", arity = "1..*", paramLabel = "ID", description = "As 'queue list' shows it.")
@@ -94,7 +98,7 @@ public final class QueueCommand extends CommandGroup {
             int late = 0;
             for (UUID id : ids) {
                 boolean isUnpaid = messages.queue().cancel(id);
-                table.row(id, isUnpaid ? "RJCT" : "ACSC");
+                table.row(id, isUnpaid ? "cancelled" : "applied");
                 if (!isUnpaid) late++;
             }
             return late;

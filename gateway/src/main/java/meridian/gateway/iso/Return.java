@@ -209,13 +209,13 @@ public record Return(
     /// Only the bank that was credited can return, and no earlier release has. So it has no agent or date by which
     /// another bank could be its payer.
     ///
-    /// @param credit null only with an obstacle
+    /// @param credit null only with an obstacle. Its names then come from the id that it quotes, for its rejection
     /// @param inOtherZones see [Variants]
     public Instruction instruction(
             String bank, @Nullable Credit credit, long amount, List<UUID> inOtherZones, @Nullable Obstacle obstacle) {
         var own = new Agent("", AgentKey.NAMED + bank, "");
         return new Instruction(
-                Identity.ofReturn(id, credit == null ? null : credit.id, name, message.id(), own),
+                Identity.ofReturn(id, credit == null ? original.id() : credit.id, name, message.id(), own),
                 Instruction.Twins.NONE,
                 transaction.content(),
                 contentByUetr,

@@ -99,7 +99,8 @@ public final class WaitingPayments {
                 page.has("next") ? Json.text(page, "next") : null);
     }
 
-    /// Makes sure that a payment never pays, and says so with true. False means that it has been paid.
+    /// Makes sure that this id never pays, and says so with true. False means that it has paid. A copy with another id
+    /// may still pay, so send the payment again, and refund it only on `RJCT`.
     public boolean cancel(UUID id) throws InterruptedException {
         return !outcomeOf("/v1/transfers/" + id + "/cancel").equals("applied");
     }

@@ -206,6 +206,22 @@ class ReturnCopiesApiTest extends FollowUpsOverHttp {
         assertEquals("RJCT AC06", send("B02", pacs004("M", part("R", id, "1"))));
     }
 
+    @ParameterizedTest
+    @CsvSource({"28, R, ''", "29, '', R"})
+    void norDoesOneAfterARejectionThatNoCreditFitted(int account, String name, String nameOfCopy) throws Exception {
+        UUID id = randomUUID();
+        String early = pacs004("early", part(name, id, "1"));
+        assertEquals("RJCT NOOR", send("B02", early));
+        var _ = pay(id, "B03-" + account, "B02-" + account, "8");
+        String astray = pacs004("astray", part(name.repeat(2), id, "2", agent("InstdAgt", "B01")));
+        assertEquals("RJCT AGNT", send("B02", astray));
+
+        assertEquals("PDNG possible_duplicate", send("B02", pacs004("early", part(nameOfCopy, id, "1"))));
+        assertEquals("PDNG possible_duplicate", send("B02", pacs004("astray", part(nameOfCopy.repeat(2), id, "2"))));
+        assertEquals(List.of("RJCT NOOR", "RJCT AGNT"), List.of(send("B02", early), send("B02", astray)));
+        assertEquals("992.00", balance("B03-" + account));
+    }
+
     @Test
     void aLaterRowWithTheIdOfOneThatIsPendingDoesNotPay() throws Exception {
         UUID id = pay(randomUUID(), "B03-27", "B02-27", "8");

@@ -325,6 +325,12 @@ class SdkMessagesTest extends EmbeddedBanks {
     }
 
     @Test
+    void theQueuesCancelSpeaksOfAnIdAndRejectsNoPayment() throws Exception {
+        UUID id = UUID.randomUUID();
+        assertTrue(cluster.run("queue cancel B04 " + id).succeeded().contains(id + ",cancelled"));
+    }
+
+    @Test
     void aSandboxsBanksPayEachOtherWithoutNamingAnAccount() throws Exception {
         String bank = "<FinInstnId><ClrSysMmbId><MmbId>%s</MmbId></ClrSysMmbId></FinInstnId>";
         UUID id = UUID.randomUUID();
