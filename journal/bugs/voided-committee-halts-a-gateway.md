@@ -10,6 +10,6 @@ handover, it did not notice that one was overruled. It would have checked the si
 
 **Cure.** A certificate is checked against the committees that are known now, before it counts as late. One of an epoch that the ledger has not reached is void once an earlier epoch has passed its time.
 
-**What is left.** A gateway that has already stored such a false fork stays halted. It needs an empty data folder.
+**A false fork that is already stored** halts its gateway only until that has learned the committee of the certificate's epoch, under which the signatures do not hold. Checking the whole fork again was rejected on paper: the two branches of a true fork may have different later committees, and its halt would then end too. `VoidedAnswersTest.aGatewayThatStoredAFalseForkOfAVoidedCommitteePaysAgain` failed before.
 
 **Test.** Both cases of `VoidedAnswersTest.aGatewayThatStartsWithAnEarlyCertificateOfAVoidedCommitteeNeitherHaltsNorWaitsForIt` failed before, at their first read.

@@ -20,6 +20,7 @@ import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Signed;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ final class Charges {
     void follow(EpochChain longer) {
         if (longer.epoch() <= epochs.epoch()) return;
         epochs = longer;
+        forks.removeIf(this::isOfAVoidedCommittee);
         reviewHalt();
     }
 
@@ -56,6 +58,7 @@ final class Charges {
         replaced = stored.replaced();
         stored.charges().forEach(this::keep);
         forks.addAll(stored.forks());
+        forks.removeIf(this::isOfAVoidedCommittee);
         reviewHalt();
     }
 
@@ -132,6 +135,17 @@ final class Charges {
                 .filter(entry -> entry.getValue().size()
                         > requireNonNull(epochs.committeeOf(entry.getKey())).faults())
                 .map(entry -> requireNonNull(epochs.endOf(entry.getKey())).last());
+    }
+
+    /// Release 5.0.0 could store a fork whose early certificate was of a committee that a ceremony had voided. That
+    /// shows once the committee in its place is known. The branches of a true fork share its earliest committee.
+    private boolean isOfAVoidedCommittee(LedgerFork fork) {
+        Committee committee = epochs.committeeOf(fork.epoch());
+        return fork.one().statement() instanceof Outcome early
+                && early.epoch() == fork.epoch()
+                && !epochs.restarts().isEmpty()
+                && committee != null
+                && !fork.one().isValid(epochs.domain(), committee);
     }
 
     private boolean isNews(LedgerFork fork) {

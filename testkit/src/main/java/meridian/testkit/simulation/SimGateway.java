@@ -147,6 +147,11 @@ public final class SimGateway extends Host {
         spool = other.spool;
     }
 
+    /// Adds a record to the evidence on its disk, as an earlier release may have.
+    public void plantEvidence(byte[] record) {
+        requireNonNull(index).keepEvidence(record);
+    }
+
     /// The early certificates on its disk, and the newest COMMIT certificate there.
     public List<ResultCertificate> storedCertificates() {
         return index == null ? List.of() : index.early().read();

@@ -17,9 +17,12 @@ import meridian.client.Feed;
 import meridian.client.RestartedException;
 import meridian.protocol.act.Change;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.evidence.LedgerFork;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Outcome;
+import meridian.protocol.wire.Writer;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Payment;
@@ -35,6 +38,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /// A restart ceremony voids what a gateway has answered. The checker cannot take a block back, so the two branches are
 /// two runs from one genesis, and the gateway of the first meets the restart of the second.
 class VoidedAnswersTest {
+    private static final int STORED_FORK = 2;
+
     private final Branch abandoned = new Branch();
     private final Branch restarted = new Branch();
 
@@ -128,6 +133,35 @@ class VoidedAnswersTest {
             assertTrue(restarted.await(restarted.gateway.feed(1)).asOf() >= answer.height());
             if (i < voidedSwaps) restarted.swap();
         }
+    }
+
+    /// Release 5.0.0 took such a certificate on trust, and stored it with the new epoch's end as a fork.
+    @Test
+    void aGatewayThatStoredAFalseForkOfAVoidedCommitteePaysAgain() {
+        abandoned.swap();
+        abandoned.consortium.runFor(ofSeconds(30));
+        abandoned.alice.bank().waitFor(Await.FIRST);
+        abandoned.consortium.awaitCertificate(abandoned.alice.pay(abandoned.bob, 1));
+        var voided = abandoned.gateway.storedCertificates().stream()
+                .filter(each -> each.certificate().statement() instanceof Outcome)
+                .findFirst()
+                .orElseThrow()
+                .certificate();
+        restarted.holdCeremony();
+        restarted.swap();
+        var epochs = restarted.await(restarted.gateway.core().epochs(ofSeconds(1)));
+        var end = assertInstanceOf(Handover.Certified.class, epochs.endOf(2)).certificate();
+        assertTrue(LedgerFork.separates(voided.statement(), end.statement()));
+        restarted.gateway.kill();
+        restarted.gateway.plantEvidence(
+                new Writer().u8(STORED_FORK).put(new LedgerFork(voided, end)).toBytes());
+
+        restarted.gateway.start();
+        restarted.consortium.runFor(ofSeconds(5));
+
+        var transfer = new Operation.Transfer(new UUID(1, 1), restarted.alice.id(), restarted.bob.id(), 1);
+        Answer answer = restarted.await(restarted.gateway.submit(transfer, null, ofSeconds(3)));
+        assertTrue(answer.isApplied(), answer::toString);
     }
 
     @Test
