@@ -10,8 +10,6 @@
 
 Ledger time alone had been rejected earlier, since a block is certified long after its time in an overload, and gateways would refuse while the ledger runs. So no certificate is dated before the last news. That also undoes a wrong clock at the second certificate.
 
-**A second cause.** A model-run test of the clients showed that pushes which had waited in a socket were still dated now, so a gateway that woke in an outage took writes for 2 s. For 250 ms after a silence of 2 s, pushes are now dated by ledger time too. All twelve cases of `norDoesOneThatWakesInIt` failed before. Those of a gateway that reconnects passed before too.
-
-A shorter silence does not count, since an overload could then make a gateway refuse while the ledger runs. So a gateway that was frozen for under 2 s refuses that much later. If ledger time stands still, a gateway takes writes again only at the first certificate after those 250 ms.
+**What is left.** A model-run test of the clients showed that pushes which waited in a socket, or answer a new subscription, are still dated now. So a gateway that wakes or reconnects in an outage takes writes for 2 s. `norDoesOneThatWakesInIt` is expected to fail.
 
 **Test.** `PromptRefusalTest`, for a writer, a spare and a gateway that starts in the outage: 24 of its 36 cases failed before.
