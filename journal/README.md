@@ -218,10 +218,13 @@ The notes on [bugs](bugs/README.md) have their own index.
 - [changed-checks](changed-checks.md): A second reading of the checks that changed with the fixes.
 - [checks-of-real-processes](checks-of-real-processes.md): Why the checks of real processes failed now and then.
 - [eased-tests](eased-tests.md): Tests that were eased, and how strict they are now.
+- [messages-still-open](messages-still-open.md): Three faults of credits that were left as they are.
 - [older-scripts](older-scripts.md): Five older scripts that can no longer tell.
 - [one-fate](one-fate.md): Copies share one fate.
 - [outages](outages.md): One account of outages judges members and standbys.
 - [returns-and-their-copies](returns-and-their-copies.md): When a return may be called rejected.
+- [verdicts-at-twins](verdicts-at-twins.md): One verdict at all of a bank's gateways.
+- [what-the-inbox-owes](what-the-inbox-owes.md): What the inbox owes.
 
 ## Earlier figures
 

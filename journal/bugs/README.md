@@ -639,32 +639,44 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [cancel-denies-a-paid-return](cancel-denies-a-paid-return.md): A cancel certified that a paid return would never pay.
 - [clients-hide-a-paid-id](clients-hide-a-paid-id.md): The clients showed a paid id as a bare rejection.
 - [copy-rejected-while-its-original-pays](copy-rejected-while-its-original-pays.md): A copy was rejected while its original paid, and a late copy paid after a refund.
+- [credit-owed-by-memory](credit-owed-by-memory.md): The inbox never told of some credits.
+- [credit-stranded-without-its-text](credit-stranded-without-its-text.md): A credit stayed at `await_message` after a lost disk.
 - [cut-off-witness](cut-off-witness.md): A cheat went free if its only witness was cut off for a minute.
 - [damaged-file-ends-a-message](damaged-file-ends-a-message.md): A received message that failed its hash was ended for good.
 - [demo-payee-stops](demo-payee-stops.md): The demo's payee stopped for good at one failed call.
 - [failed-copy-condemns-the-store](failed-copy-condemns-the-store.md): A failed copy made the gateway give up its sound store.
 - [failed-reads-delete-a-backup](failed-reads-delete-a-backup.md): A few failed reads deleted the only backup of the messages.
+- [flagged-copy-with-a-new-uetr](flagged-copy-with-a-new-uetr.md): A flagged copy with a new UETR paid again.
+- [forgotten-offer-never-ends](forgotten-offer-never-ends.md): The cursor missed the end of a queued offer.
 - [freezing-standby-passes-as-sound](freezing-standby-passes-as-sound.md): A standby that was frozen half of the time took a better member's seat.
 - [frozen-member-keeps-its-seat](frozen-member-keeps-its-seat.md): A member that was frozen for most of the time kept its seat.
 - [full-disk-ends-the-process](full-disk-ends-the-process.md): A disk that was full for ten seconds ended the gateway's process.
 - [hung-store-shuts-the-inbox](hung-store-shuts-the-inbox.md): A hung backup store kept the inbox shut, and banks queued for a sound one.
 - [id-beside-a-name-is-ignored](id-beside-a-name-is-ignored.md): A return went to another customer.
+- [letter-nobody-read](letter-nobody-read.md): A return was paid under a letter that its receiver could not read.
 - [limited-token-out-of-turn](limited-token-out-of-turn.md): A limited token's call overtook its predecessor, or never paid.
 - [long-wait-drops-the-row](long-wait-drops-the-row.md): A payment that waited over `record_days` lost its row.
 - [look-takes-the-inbox](look-takes-the-inbox.md): A look at the inbox took its messages away.
 - [new-key-loses-the-parties](new-key-loses-the-parties.md): A new payment key, or an older folder, lost what only the tables' backup had.
+- [offer-handed-out-unsynced](offer-handed-out-unsynced.md): A loss of power left a credit without its message.
+- [old-stamp-with-no-zone](old-stamp-with-no-zone.md): A stamp with no zone was paid because it was old.
+- [one-disk-counted-twice](one-disk-counted-twice.md): Containers and partitions made one disk count as two.
 - [one-report-ends-a-gateway](one-report-ends-a-gateway.md): One pacs.002 ended a gateway, and another had a bulk rejected.
 - [paged-search-skips-rows](paged-search-skips-rows.md): A paged search skipped the rows that ended between its pages.
+- [paid-message-ran-out](paid-message-ran-out.md): A paid message was given up after seven days.
 - [paid-return-has-no-credit](paid-return-has-no-credit.md): A copy of a paid return was told that it had no credit.
 - [partial-command-line](partial-command-line.md): A starting process was taken for stopped.
 - [preview-gateway-pays-under-version-5](preview-gateway-pays-under-version-5.md): A gateway of the preview went on paying under version 5.
+- [queue-cancel-says-rejected](queue-cancel-says-rejected.md): `queue cancel` printed `RJCT` for a payment whose copy had paid.
 - [queued-payment-follows-the-directory](queued-payment-follows-the-directory.md): A queued payment was paid from an account that its token may not use.
 - [queued-text-on-one-disk](queued-text-on-one-disk.md): A `queued` payment's rejection was lost with one disk.
 - [receiver-dies-with-its-gateway](receiver-dies-with-its-gateway.md): The sample receivers ended at one failed call.
 - [repeated-row-pays-a-return](repeated-row-pays-a-return.md): A repeated row paid a return whose message never came.
 - [resend-spoils-a-proof](resend-spoils-a-proof.md): A resend replaced a good proof with a worse one.
 - [restore-overlooks-the-newest](restore-overlooks-the-newest.md): A restore read only the 256 oldest backups.
+- [safe-without-evidence](safe-without-evidence.md): A resend in another version was `ACSC` with its message on one disk.
 - [second-restart-has-no-warm-up](second-restart-has-no-warm-up.md): A second restart within two minutes got no time to warm up.
+- [second-verdict-at-the-twin](second-verdict-at-the-twin.md): A second verdict at the other gateway could overrule the first.
 - [slow-swap-exposes-a-site](slow-swap-exposes-a-site.md): A swap for slowness crowded a site, whose loss then stopped the ledger.
 - [status-ignored-the-creditor](status-ignored-the-creditor.md): A pacs.028 said `ACSC` for a payee that got nothing.
 - [store-of-reports-not-backed-up](store-of-reports-not-backed-up.md): A store with no messages was never backed up.

@@ -10,7 +10,7 @@ ACCEPTANCE = "<FIToFIPmtStsRpt><TxInfAndSts><TxSts>ACCP</TxSts><AcctSvcrRef>{}</
 
 class Payees:
     def __init__(self, doors: list[Door]) -> None:
-        self.credited: set[str] = set()  # The ids, without their dashes.
+        self.credited: set[str] = set()  # The ids of the offers, without their dashes.
         for door in doors:
             threading.Thread(target=self.listen, args=(door,), daemon=True).start()
 
@@ -25,6 +25,6 @@ class Payees:
             for message in page["messages"]:
                 if message["type"] == "pacs.008":
                     door.ask("POST", "/v1/messages?timeout_ms=1000", ACCEPTANCE.format(message["ref"]).encode())
-                elif message["status"] == "ACSC":
+                elif message["status"] == "ACSC" and not message.get("unasked"):
                     self.credited.add(message["id"].replace("-", ""))
             ack = page["ack"]
