@@ -657,6 +657,7 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [limited-token-out-of-turn](limited-token-out-of-turn.md): A limited token's call overtook its predecessor, or never paid.
 - [long-wait-drops-the-row](long-wait-drops-the-row.md): A payment that waited over `record_days` lost its row.
 - [look-takes-the-inbox](look-takes-the-inbox.md): A look at the inbox took its messages away.
+- [lost-offer-loses-its-flag](lost-offer-loses-its-flag.md): A lost offer is closed without its flag and its neighbours.
 - [new-key-loses-the-parties](new-key-loses-the-parties.md): A new payment key, or an older folder, lost what only the tables' backup had.
 - [offer-handed-out-unsynced](offer-handed-out-unsynced.md): A loss of power left a credit without its message.
 - [old-stamp-with-no-zone](old-stamp-with-no-zone.md): A stamp with no zone was paid because it was old.

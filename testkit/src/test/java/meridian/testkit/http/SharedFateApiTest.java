@@ -6,9 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -144,6 +148,21 @@ class SharedFateApiTest extends FollowUpsOverHttp {
     }
 
     @Test
+    @KnownBug("release")
+    void aFlaggedCopyOfALaterDayIsNotReleasedOnceItsOriginalHasPaid() throws Exception {
+        UUID id = randomUUID();
+        String sent = payment(id, 29, "8");
+        var _ = offer("<Env><AppHdr><PssblDplct>true</PssblDplct></AppHdr>" + dated(sent, 0) + "</Env>", id);
+        restartTheGateway(id);
+        assertEquals("ACSC", sendUnasked("B03", withoutUetr(dated(sent, 3))));
+        cancel("B03", id);
+
+        List<String> row = rowOf(id);
+
+        ExpectedFailure.promise(() -> assertEquals(List.of("PDNG", "investigate"), row));
+    }
+
+    @Test
     void otherContentWithThePaidAmountIsNotRejected() throws Exception {
         UUID id = randomUUID();
         String sent = payment(id, 13, "8");
@@ -186,6 +205,12 @@ class SharedFateApiTest extends FollowUpsOverHttp {
 
     private static String payment(UUID id, int number, String amount) {
         return withBothNames(id, "T" + number, number, amount).replace(">M<", ">M" + number + "<");
+    }
+
+    private static String dated(String sent, int daysAgo) {
+        LocalDate date = LocalDate.now(ZoneOffset.UTC).minusDays(daysAgo);
+        return sent.replaceFirst("<IntrBkSttlmDt>[^<]*</IntrBkSttlmDt>", "")
+                .replace("</IntrBkSttlmAmt>", "</IntrBkSttlmAmt>" + tag("IntrBkSttlmDt", date));
     }
 
     private static String stampedAgo(String sent, int seconds) {

@@ -163,7 +163,8 @@ class TokenLimitsApiTest extends FollowUpsOverHttp {
                 .replace('\'', '"');
 
         SmallLedger.await("the second is applied", () -> {
-            String answer = ledger.asBank("B03", "/v1/transfers?timeout_ms=0", call).text();
+            String answer =
+                    ledger.asBank("B03", "/v1/transfers?timeout_ms=0", call).text();
             return answer.contains("above_max_amount") && answer.contains("applied");
         });
     }
