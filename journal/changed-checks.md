@@ -10,6 +10,8 @@ No check that money moves once was eased. Four checkers now also forbid an `RJCT
 
 ## Less strict than before
 
+The first four were tightened after this reading.
+
 | Check | What now passes | What would restore it |
 |---|---|---|
 | `recordlab/promises.py`, "only a copy is held" | A payment with two texts that are both held for good, with nothing paid or rejected. Its payer stops at `possible_duplicate`, and the check asks only that another text exists. It used to ask for a payment | Require that the case has a payment, or another text of that bank with a final status |
@@ -49,8 +51,9 @@ No check that money moves once was eased. Four checkers now also forbid an `RJCT
 
 | Left out | In the code |
 |---|---|
-| Returns | A return that no credit fits has no names, so its rejection takes none. A copy that had lost or gained a `RtrId` paid after `RJCT NOOR` on real processes |
-| Answers that do not pass through `Finality` | `meridian queue cancel` printed `RJCT` for a bare cancel, which is the model's weakening "bare" |
-| Several texts under one id | A rejection takes the names of its own text. A resend with the same content and a new `MsgId` hears `RJCT` with no closing. If it has no `TxId`, a copy of that resend which loses the UETR can pay. This was not run |
+| Returns | A return that no credit fits has no names, so its rejection takes none. A copy that had lost or gained a `RtrId` paid after `RJCT NOOR` on real processes. Every rejection of a return now takes its names |
+| Answers that do not pass through `Finality` | `meridian queue cancel` printed `RJCT` for a bare cancel, which is the model's weakening "bare". That [has been changed](bugs/queue-cancel-says-rejected.md) |
+| Several texts under one id | A rejection takes the names of its own text. A resend with the same content and a new `MsgId` hears `RJCT` with no closing. If it has no `TxId`, a copy of that resend which loses the UETR can pay, as real processes showed |
 | Names that depend on the directory | A rejection for an unknown debtor cannot take the name that has the debtor's account. A copy with no UETR that also gives its agent by another kind of identifier may then pay. This was not run |
+| The text that the record keeps | It lacks the flag and the neighbours of its message. So the closing of a lost offer can release a flagged copy whose original has paid, or hold a payment for good as the copy of its neighbour. Real processes showed both |
 | Progress | The model does not ask that some text ever gets a final status |

@@ -9,7 +9,7 @@ A retelling took only credits whose seal says that the payee was asked. Three in
 
 | Way | Why not, or what was chosen |
 |---|---|
-| Store a row when a credit ends an offer, and retell what has a row | It was the testers' suggestion. It misses a gateway that is down while the offer is paid, a twin that never had the offer, and a wiped disk |
+| Store a row when a credit ends an offer, and retell what has a row | The reports of the bug suggested it. It misses a gateway that is down while the offer is paid, a twin that never had the offer, and a wiped disk |
 | Ask the record of payments whether an offer was handed out | That survives a restart, but not a lost disk, and it makes the inbox wait for a twin |
 | Let the payer's seal say that it was also offered | The gateway that pays unasked may never have seen the offer |
 | Tell of every credit, plain transfers too | No plain transfer of a gateway has an offer's `ref`, and a bank gets tens of thousands a second |

@@ -10,4 +10,4 @@
 
 **Cost.** Each page of offers waits for one sync of the gateway's disk, and twins fetch texts more often. That was not measured.
 
-**Test.** The tester's script, which shuts an ext4 down, had the credit told with its message in both tries whose offer only one gateway had. No test of the project's own drops unsynced writes under the record.
+**Test.** The script that found it, which shuts an ext4 down, had the credit told with its message in both tries whose offer only one gateway had. No test of the project's own drops unsynced writes under the record.
