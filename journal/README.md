@@ -223,6 +223,7 @@ The notes on [bugs](bugs/README.md) have their own index.
 - [one-fate](one-fate.md): Copies share one fate.
 - [outages](outages.md): One account of outages judges members and standbys.
 - [returns-and-their-copies](returns-and-their-copies.md): When a return may be called rejected.
+- [transfers-after-the-fixes](transfers-after-the-fixes.md): Bare transfers after the fixes of the preview.
 - [verdicts-at-twins](verdicts-at-twins.md): One verdict at all of a bank's gateways.
 - [what-the-inbox-owes](what-the-inbox-owes.md): What the inbox owes.
 

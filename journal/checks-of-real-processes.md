@@ -39,7 +39,7 @@ The run's limits, load and seed are unchanged. It now has about a core for each 
 |---|---|
 | `ProcessesTest` | [A command line that was read in pieces](bugs/partial-command-line.md) |
 | `DemoTest` | It [had starved](quick-ci.md) beside other tests, and runs alone. Its payee also [stopped at one late answer](bugs/demo-payee-stops.md) |
-| The drill `upgrade` | It had met [a cold spare](bugs/long-wait-in-an-upgrade.md), for which `up` now waits. It now starts from the preview. Beside a load of 280 it failed twice. Once a bank waited 14 s while the shared disk stalled both gateways, and once the old build never kept up |
+| The drill `upgrade` | It had met [a cold spare](bugs/long-wait-in-an-upgrade.md), for which `up` now waits. It now starts from the preview. Beside a load of 280 it failed twice. Once a bank waited 14 s while the shared disk stalled both gateways, and once the old build never kept up. Beside less load it once had a wait of 22 s, with its eight cores full while the preview's gateways refused calls. It now has sixteen too, and then passed with a longest wait of 3.1 s |
 
 **Not done.** Neither the demo nor the drill was run ten times on an idle machine, and nor was the fault run on sixteen cores. The tests that have failed once with no known cause were not repeated either.
 
