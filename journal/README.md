@@ -218,6 +218,7 @@ The notes on [bugs](bugs/README.md) have their own index.
 - [changed-checks](changed-checks.md): A second reading of the checks that changed with the fixes.
 - [checks-of-real-processes](checks-of-real-processes.md): Why the checks of real processes failed now and then.
 - [eased-tests](eased-tests.md): Tests that were eased, and how strict they are now.
+- [leads-after-the-fixes](leads-after-the-fixes.md): Leads that the tests of the fixes left.
 - [messages-still-open](messages-still-open.md): Three faults of credits that were left as they are.
 - [older-scripts](older-scripts.md): Five older scripts that can no longer tell.
 - [one-fate](one-fate.md): Copies share one fate.
