@@ -18,3 +18,16 @@ Independent tests covered payments by message, the core with limited tokens, and
 **Not tried on the fixed code:** backups in a bucket, by hand or on a full disk, other than by their own scripts and tests. Nor were the drill `message-record`, whose checker has changed, and the twins' verdicts in a model.
 
 A cure for the writes that a waking gateway takes in an outage was built, and taken out because the seeds had not finished with it. Reverting 444311c1 brings it back.
+
+## What the fixes still owe
+
+| Debt | Which |
+|---|---|
+| A test that was seen to fail | The new tests of copies and of returns, but for one. Also those of repeated outages, of one disk that counted as two, and of backups under a new key, a hung call and wrong clocks. The sync before an offer is handed out has no test of its own |
+| A test that is expected to fail | The row that a long wait loses, the lost offer that is held behind its neighbour, the member of the preview that counts as down, the parties in a damaged block, the inbox after a ceremony, and the forgotten revoked keys |
+| A cure, and a row among the known issues | A gateway with a slow clock pays a stale message. A respelled resend of a rejection gets `AM05`. A TypeScript client reads nothing below a voided height until it restarts |
+| A second reader | The four checkers that were tightened after [the first reading](changed-checks.md), the drill `upgrade` on sixteen cores and its leaving out of unasked credits, and the drills' changes that came with version 5 |
+| An independent test on real processes | The fixes of seats and evidence, the fetching of a lost text from its payer, and the hold of a flagged copy with a new UETR |
+| A deletion | The payer's state `Doubting`, which the courier's one rule should have made needless |
+
+The first whole run of CI on the fixes failed for four causes, all mended since. `backup.txt` was not listed among the new forms, and an archive of the preview was missing. A new test took `queued` for a final answer, and two stages installed the same packages at once.
