@@ -37,6 +37,7 @@ def lines(run: Run) -> list[str]:
     result = run.result
     return [*_processes(run), *_threads(run),
             *(f"{title}: {_listed(result[field])}" for field, title in TITLES.items() if field in result),
+            *_phases(result),
             *_timeline(run),
             f"view changes: {_listed(result.get('view_changes', {})) or 'none'}",
             _summary(run)]
@@ -68,6 +69,11 @@ def _misses_of_seats(run: Run) -> list[str]:
 
 def _listed(figures: dict[str, Any], form: str = "") -> str:
     return ", ".join(f"{name} {figure:{form}}" for name, figure in figures.items())
+
+
+def _phases(result: dict[str, Any]) -> list[str]:
+    phases = {name: f"{waits['p50_ms']:.0f}/{waits['p99_ms']:.0f}" for name, waits in result.get("phases", {}).items()}
+    return [f"phases, p50/p99: {_listed(phases)}"] if phases else []
 
 
 def _processes(run: Run) -> list[str]:

@@ -28,6 +28,9 @@ final class Tally {
     private final Waits held = new Waits(2);
     private final BankWaits payers;
     private final BankWaits payees;
+    private final Phases phases = new Phases();
+    private final List<Phases> phasesOfPayers;
+    private final List<Phases> phasesOfPayees;
     private final List<Waits> timeline;
     private final Map<Kind, Long> endings = new EnumMap<>(Kind.class);
 
@@ -50,6 +53,8 @@ final class Tally {
         timing = new Timing(script, trace);
         payers = new BankWaits(script.banks());
         payees = new BankWaits(script.banks());
+        phasesOfPayers = Stream.generate(Phases::new).limit(script.banks()).toList();
+        phasesOfPayees = Stream.generate(Phases::new).limit(script.banks()).toList();
         timeline = Stream.generate(() -> new Waits(2)).limit(period.steps()).toList();
         servedByStep = new long[period.steps()];
         sidesServedByBank = new long[script.banks()];
@@ -83,6 +88,9 @@ final class Tally {
                 .forEach(count);
         late.addFinished(trace.get(payment, Fact.PAYER_LATE) + trace.get(payment, Fact.PAYEE_LATE));
         held.addFinished(trace.get(payment, Fact.HELD));
+        if (!timing.hasEveryPhase(payment)) return;
+        for (Phases group : List.of(phases, phasesOfPayers.get(payer), phasesOfPayees.get(payee)))
+            group.add(trace, payment, dueNanos);
     }
 
     private void countEnding(int payment, int payer, int payee, boolean isMeasured) {
@@ -153,12 +161,13 @@ final class Tally {
                 .put("unfinished_in_warmup", unfinishedInWarmup)
                 .put("open_offers", openOffers)
                 .put("retried", resends);
-        Report.putWaits(json, all);
+        phases.addTo(Report.putWaits(json, all));
         ArrayNode byBank = json.putArray("banks");
         for (int bank = 0; bank < banks.size(); bank++) {
             ObjectNode row = byBank.addObject().put("bank", banks.get(bank));
             row.put("offered", Report.rounded(payers.of(bank).offered() / period.seconds()));
-            Report.putWaits(Report.putWaits(row, payers.of(bank)).putObject("as_payee"), payees.of(bank));
+            phasesOfPayers.get(bank).addTo(Report.putWaits(row, payers.of(bank)));
+            phasesOfPayees.get(bank).addTo(Report.putWaits(row.putObject("as_payee"), payees.of(bank)));
         }
         ArrayNode points = json.putArray("timeline");
         double stepSeconds = period.stepNanos() / 1e9;

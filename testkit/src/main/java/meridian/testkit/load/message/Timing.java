@@ -12,6 +12,11 @@ record Timing(Script script, Trace trace) {
         return trace.has(payment, Fact.STATUS) && (!isPaid(payment) || trace.has(payment, Fact.OUTCOME));
     }
 
+    /// Whether it was accepted by its payee's system, paid and credited.
+    boolean hasEveryPhase(int payment) {
+        return isPaid(payment) && hasEnded(payment) && trace.has(payment, Fact.VERDICT_AT);
+    }
+
     long endNanos(int payment) {
         return Math.max(trace.get(payment, Fact.STATUS_AT), isPaid(payment) ? trace.get(payment, Fact.OUTCOME_AT) : 0);
     }

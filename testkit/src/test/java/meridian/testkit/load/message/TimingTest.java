@@ -45,6 +45,25 @@ class TimingTest {
     }
 
     @Test
+    void phasesPartAWaitAtTheOfferAndTheVerdictForEachPayerAndPayee() {
+        pay(payment -> script.payerOf(payment) == 1 ? 220 : 100, payment -> script.payeeOf(payment) == 2 ? 320 : 60);
+        for (int payment = 0; payment < script.total(); payment++)
+            trace.set(payment, Fact.VERDICT_AT, trace.get(payment, Fact.OFFER_AT) + script.thoughtNanos(payment));
+
+        JsonNode figures = singles();
+        assertEquals(20, figures.at("/phases/due_to_offer/max_ms").asDouble());
+        assertEquals(80, figures.at("/banks/0/phases/verdict_to_status/max_ms").asDouble());
+        assertEquals(200, figures.at("/banks/1/phases/verdict_to_status/p50_ms").asDouble(), 2);
+        assertEquals(
+                40,
+                figures.at("/banks/1/as_payee/phases/verdict_to_credit/max_ms").asDouble());
+        assertEquals(
+                300,
+                figures.at("/banks/2/as_payee/phases/verdict_to_credit/p50_ms").asDouble(),
+                3);
+    }
+
+    @Test
     void aFilesAnswerMayWaitForItsSlowestPayeeButNoCreditMay() {
         Range file = script.messageOf(script.linesOf(0).first());
         pay(_ -> 100, _ -> 60);
