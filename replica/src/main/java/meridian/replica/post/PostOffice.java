@@ -38,8 +38,9 @@ public final class PostOffice implements Part {
     /// Four times the period at which a gateway says that it listens.
     private static final long PRESENT_NANOS = 2_000_000_000L;
 
-    /// A node that has just taken a seat has better things to do.
-    private static final long SETTLING_NANOS = 3_000_000_000L;
+    /// A standby that takes a seat or falls behind stops answering, but carries on for so long. Gateways leave it within
+    /// 1.7 s, so no letter is lost. See `journal/bugs/letters-lost-at-a-swap.md`.
+    private static final long NOTICE_NANOS = 3_000_000_000L;
 
     private static final long KNOCK_NANOS = 200_000_000;
 
@@ -59,7 +60,7 @@ public final class PostOffice implements Part {
         }
     }
 
-    private record Box(long number, long heardNanos) {}
+    private record Box(Peer.Gateway gateway, long number, long heardNanos) {}
 
     private record Pair(int from, int to) {}
 
@@ -76,8 +77,11 @@ public final class PostOffice implements Part {
     private final Map<Integer, TokenBucket> bySender = new HashMap<>();
     private final Map<Pair, TokenBucket> byPair = new HashMap<>();
     private final TokenBucket inAll;
-    private Duty last = Duty.MEMBER;
-    private long resumesNanos;
+
+    /// What it carries, as of the last call to listen.
+    private Duty carried = Duty.MEMBER;
+
+    private long noticeEndsNanos;
     private long sweptNanos;
 
     /// It asks for its duty on any thread.
@@ -86,7 +90,7 @@ public final class PostOffice implements Part {
         this.clock = clock;
         this.network = network;
         this.duty = duty;
-        resumesNanos = sweptNanos = clock.getAsLong();
+        noticeEndsNanos = sweptNanos = clock.getAsLong();
         inAll = share(1, sweptNanos);
     }
 
@@ -147,24 +151,28 @@ public final class PostOffice implements Part {
         network.send(gateway, knock);
     }
 
+    /// Whether the gateway is to send its letters here.
     private synchronized boolean listen(Peer.Gateway gateway, long box) {
         long now = clock.getAsLong();
-        if (!serves(now)) return false;
+        Duty present = duty.get();
+        if (present == Duty.STANDBY) noticeEndsNanos = now + NOTICE_NANOS;
+        carried = now - noticeEndsNanos < 0 ? Duty.STANDBY : present;
+        if (carried == Duty.NONE) return false;
         var ofBank = boxes.computeIfAbsent(gateway.bank(), _ -> new LinkedHashMap<>());
-        ofBank.putLast(gateway, new Box(box, now));
+        ofBank.putLast(gateway, new Box(gateway, box, now));
         if (ofBank.size() > MAX_BOXES) ofBank.pollFirstEntry();
-        return true;
+        return carried == present;
     }
 
     private synchronized List<Peer.Gateway> plan(int sender, Carry carry) {
         long now = clock.getAsLong();
         var ofBank = boxes.get(carry.bank());
-        if (ofBank == null || !serves(now)) return List.of();
+        if (ofBank == null || carried == Duty.NONE) return List.of();
         var to = new ArrayList<Peer.Gateway>(1);
-        ofBank.forEach((gateway, box) -> {
+        for (Box box : ofBank.values()) {
             boolean isMeant = carry.toBox() == Carry.EVERY_BOX || carry.toBox() == box.number;
-            if (isMeant && now - box.heardNanos <= PRESENT_NANOS) to.add(gateway);
-        });
+            if (isMeant && now - box.heardNanos <= PRESENT_NANOS) to.add(box.gateway);
+        }
         long cost = (long) Math.max(carry.parcel().size(), LEAST_BYTES) * to.size();
         return !to.isEmpty() && charge(new Pair(sender, carry.bank()), cost, now) ? to : List.of();
     }
@@ -182,14 +190,6 @@ public final class PostOffice implements Part {
     }
 
     private TokenBucket share(int ofSoMany, long now) {
-        return new TokenBucket(() -> last.bytesPerSecond / ofSoMany, BURST, now);
-    }
-
-    private boolean serves(long now) {
-        Duty present = duty.get();
-        if (present == Duty.NONE) return false;
-        if (last == Duty.STANDBY && present == Duty.MEMBER) resumesNanos = now + SETTLING_NANOS;
-        last = present;
-        return now - resumesNanos >= 0;
+        return new TokenBucket(() -> carried.bytesPerSecond / ofSoMany, BURST, now);
     }
 }

@@ -19,6 +19,7 @@ class PostOfficeTest {
 
     private long nanos;
     private int carried;
+    private int answers;
     private Duty duty = Duty.STANDBY;
     private boolean hasNewForms;
     private final List<Peer> knockedAt = new ArrayList<>();
@@ -26,6 +27,7 @@ class PostOfficeTest {
             () -> nanos,
             (to, message) -> {
                 carried += message instanceof Carry ? 1 : 0;
+                answers += message instanceof PostMessage.Listening ? 1 : 0;
                 if (message instanceof PostMessage.Knock) knockedAt.add(to);
             },
             () -> duty,
@@ -61,13 +63,34 @@ class PostOfficeTest {
     }
 
     @Test
-    void aNodeThatIsBehindOrHasJustTakenASeatRelaysNothing() {
+    void aStandbyThatTakesASeatFallsSilentAndCarriesOnUntilGatewaysHaveLeft() {
+        assertEquals(8, flood(0, 1));
+        duty = Duty.MEMBER;
+        assertEquals(8, flood(2, 3));
+        assertEquals(1, answers);
+
+        nanos += Duration.ofSeconds(3).toNanos();
+        assertEquals(1, flood(4, 5));
+        assertEquals(2, answers);
+    }
+
+    @Test
+    void aStandbyThatIsBehindRelaysNothingAfterThatNotice() {
         assertEquals(8, flood(0, 1));
         duty = Duty.NONE;
-        assertEquals(0, flood(2, 3));
-        duty = Duty.MEMBER;
-        assertEquals(0, flood(2, 3));
+        assertEquals(8, flood(2, 3));
         nanos += Duration.ofSeconds(3).toNanos();
-        assertEquals(1, flood(2, 3));
+
+        assertEquals(0, flood(2, 3));
+        assertEquals(1, answers);
+    }
+
+    @Test
+    void aStrainedMemberGivesNoNotice() {
+        duty = Duty.MEMBER;
+        assertEquals(1, flood(0, 1));
+        duty = Duty.NONE;
+
+        assertEquals(0, flood(2, 1));
     }
 }

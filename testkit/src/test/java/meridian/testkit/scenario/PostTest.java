@@ -1,15 +1,20 @@
 package meridian.testkit.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,6 +46,7 @@ class PostTest {
     /// Answers each letter that ends with a question mark.
     private static final class Clerk {
         final Set<String> heard = new LinkedHashSet<>();
+        final Map<Integer, Letter> questions = new HashMap<>();
         final Loop loop;
         final Post post;
 
@@ -56,6 +62,14 @@ class PostTest {
 
         void send(int bank, String text) {
             loop.post(() -> assertNotNull(post.send(bank, text.getBytes(UTF_8))));
+        }
+
+        /// Withdraws the last question to that bank.
+        void ask(int bank) {
+            loop.post(() -> {
+                Letter last = questions.put(bank, requireNonNull(post.ask(bank, "well?".getBytes(UTF_8))));
+                if (last != null) post.withdraw(bank, last);
+            });
         }
     }
 
@@ -260,6 +274,40 @@ class PostTest {
                 })
                 .count();
         assertEquals(0, late);
+    }
+
+    /// Each pair of sites is 10 ms apart, so a question that takes 100 ms has been sent twice.
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void noLetterWaitsWhenItsRelayTakesASeat(int victim) {
+        var consortium = small(3).sites(3).start();
+        List<Clerk> clerks = IntStream.range(0, 6).mapToObj(bank -> clerk(consortium, bank)).toList();
+        var _ = slowestRound(consortium, clerks, Duration.ofSeconds(6));
+        var before = consortium.committee();
+
+        consortium.members().get(victim).kill();
+        Duration slowest = slowestRound(consortium, clerks, Duration.ofSeconds(15));
+
+        assertNotEquals(before, consortium.committee());
+        assertTrue(slowest.toMillis() < 100, "a question took " + slowest);
+    }
+
+    /// In a round, every bank asks every other one a question.
+    private static Duration slowestRound(Consortium consortium, List<Clerk> clerks, Duration span) {
+        Duration slowest = Duration.ZERO;
+        for (Duration end = consortium.now().plus(span); consortium.now().compareTo(end) < 0; ) {
+            Duration began = consortium.now();
+            for (Clerk clerk : clerks) {
+                clerk.heard.clear();
+                for (int bank = 0; bank < clerks.size(); bank++) {
+                    if (!clerks.get(bank).equals(clerk)) clerk.ask(bank);
+                }
+            }
+            int lines = 2 * (clerks.size() - 1);
+            consortium.await("the replies", () -> clerks.stream().allMatch(clerk -> clerk.heard.size() == lines));
+            slowest = Collections.max(List.of(slowest, consortium.now().minus(began)));
+        }
+        return slowest;
     }
 
     private static SimNode standbyIn(Consortium consortium, int site) {
