@@ -41,6 +41,9 @@ public final class Line {
     private long heardNanos;
     private long patienceNanos = LEAST_PATIENCE_NANOS;
 
+    /// Receipts ride with letters. They get a frame of their own only when they have waited a whole tick for one.
+    private boolean haveReceiptsWaited;
+
     /// Since when a frame has been out with no word from the other end.
     private @Nullable Long unansweredNanos;
 
@@ -150,9 +153,10 @@ public final class Line {
             unacknowledged.clear();
             flush();
         }
-        if (!receipts.isEmpty()) {
+        if (haveReceiptsWaited) {
             var _ = sendFrame(List.of());
         }
+        haveReceiptsWaited = !receipts.isEmpty();
     }
 
     void flush() {
@@ -179,6 +183,7 @@ public final class Line {
         Parcel.Frame frame = keys.seal(
                 plain -> plain.list(receipts, Writer::u64).list(letters, (out, letter) -> out.bytes(letter.bytes)));
         receipts.clear();
+        haveReceiptsWaited = false;
         relays.send(way.relay(), bank(), card.box(), frame);
         return frame.number();
     }

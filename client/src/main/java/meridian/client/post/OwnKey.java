@@ -26,12 +26,12 @@ import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
 /// The secret behind a gateway's [Card], which is never stored. It numbers the frames of all its lines in one count, so
-/// a
-/// line that is opened again with the same card repeats no nonce.
+/// a line that is opened again with the same card repeats no nonce.
 final class OwnKey {
     static final int BYTES = 32;
 
     private static final BigInteger BASE_POINT = BigInteger.valueOf(9);
+    private static final String CIPHER = "AES/GCM/NoPadding";
     private static final int NONCE_BYTES = 12;
     private static final int TAG_BITS = 128;
 
@@ -41,6 +41,10 @@ final class OwnKey {
     /// All lines write and open their frames here, one at a time. It grows to the largest frame.
     private final Writer outgoing = new Writer();
 
+    /// All lines share these too. Setting up a key costs less than fetching a line's own cipher from memory.
+    private final Cipher sealing;
+
+    private final Cipher opening;
     private byte[] incoming = new byte[0];
     private long frames;
 
@@ -48,6 +52,8 @@ final class OwnKey {
         random.nextBytes(secret);
         ledger = domain.ledger();
         try {
+            sealing = Cipher.getInstance(CIPHER);
+            opening = Cipher.getInstance(CIPHER);
             var claim = new Card.Claim(bank, new Bytes(times(BASE_POINT)));
             card = new Card(claim, signer.key(), domain.sign(signer, claim));
         } catch (GeneralSecurityException e) {
@@ -105,12 +111,10 @@ final class OwnKey {
 
     /// One for each direction of a line.
     final class Keys {
-        private final Cipher sealing = Cipher.getInstance("AES/GCM/NoPadding");
-        private final Cipher opening = Cipher.getInstance("AES/GCM/NoPadding");
         private final SecretKey outward;
         private final SecretKey inward;
 
-        private Keys(SecretKey outward, SecretKey inward) throws GeneralSecurityException {
+        private Keys(SecretKey outward, SecretKey inward) {
             this.outward = outward;
             this.inward = inward;
         }

@@ -38,6 +38,7 @@ final class Relays {
     }
 
     void listen(long atBox) {
+        leaveTheSeated();
         long now = loop.nanoTime();
         if (atBox == box && now - listenedNanos < LISTEN_NANOS) return;
         box = atBox;
@@ -47,6 +48,15 @@ final class Relays {
         distances.asked(now);
         for (Role role : List.of(Role.STANDBY, Role.CORE)) {
             for (Peer.Node relay : nodes(role)) gateway.post().send(relay, new PostMessage.Listen(box));
+        }
+    }
+
+    /// A standby that takes a seat carries on only until gateways have left it, and reads at a member's pace.
+    private void leaveTheSeated() {
+        for (Peer.Node standby : standbys) {
+            if (!gateway.roster().isSeated(standby.name())) continue;
+            answeredNanos.remove(standby);
+            review();
         }
     }
 

@@ -359,6 +359,23 @@ class PostTest {
     }
 
     @Test
+    void receiptsRideWithLettersThatComeWithinATick() {
+        var consortium = small(1).start();
+        Clerk payer = clerk(consortium, 0);
+        var _ = clerk(consortium, 1);
+        ask(consortium, payer, 20);
+        var frames = new AtomicInteger();
+        consortium.network().tap((machine, message) -> {
+            if (machine.startsWith("gateway") && message instanceof Carry carry && carry.parcel().array()[0] == FRAME)
+                frames.incrementAndGet();
+        });
+        ask(consortium, payer, 20);
+        consortium.runFor(Duration.ofSeconds(1));
+
+        assertEquals(20 + 20 + 1, frames.get(), "the questions, the replies and the last one's receipt");
+    }
+
+    @Test
     void aBankThatNeverListensFillsOnlyItsOwnShare() {
         var consortium = small(1).start();
         Clerk payer = clerk(consortium, 0);
