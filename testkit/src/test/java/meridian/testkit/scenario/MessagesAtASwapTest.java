@@ -52,7 +52,6 @@ class MessagesAtASwapTest {
         Duration atTheSwap = longestWaitDuring(ofSeconds(9));
         assertNotEquals(committee, consortium.committee());
 
-        System.out.println("WAITS " + calm + " " + atTheKill + " " + atTheSwap);
         assertTrue(atTheKill.minus(calm).toMillis() < 150, atTheKill + " against " + calm);
         assertTrue(atTheSwap.minus(calm).toMillis() < 150, atTheSwap + " against " + calm);
     }

@@ -28,6 +28,7 @@ public final class NetworkThreads implements AutoCloseable {
     private final @Nullable EventLoop urgent;
     private final @Nullable EventLoop asking;
     private final SharedConnections onUrgent;
+    private final SharedConnections onBulk;
     private final SharedConnections onAsking = new SharedConnections();
 
     /// Sized to this machine.
@@ -53,10 +54,15 @@ public final class NetworkThreads implements AutoCloseable {
         urgent = null;
         asking = null;
         onUrgent = new SharedConnections();
+        onBulk = new SharedConnections();
     }
 
     private NetworkThreads(
-            NetworkThreads shared, @Nullable EventLoop urgent, SharedConnections onUrgent, @Nullable EventLoop asking) {
+            NetworkThreads shared,
+            @Nullable EventLoop urgent,
+            SharedConnections onUrgent,
+            SharedConnections onBulk,
+            @Nullable EventLoop asking) {
         votes = shared.votes;
         gateways = shared.gateways;
         results = shared.results;
@@ -67,6 +73,7 @@ public final class NetworkThreads implements AutoCloseable {
         lobby = shared.lobby;
         this.urgent = urgent;
         this.onUrgent = onUrgent;
+        this.onBulk = onBulk;
         this.asking = asking;
     }
 
@@ -80,14 +87,14 @@ public final class NetworkThreads implements AutoCloseable {
     }
 
     /// The same threads, but with the lanes that a payment waits for on this one, where the gateways that are given
-    /// the result share their connections. Only the original is closed.
+    /// the result share their connections. They share those for letters too. Only the original is closed.
     public NetworkThreads withUrgentLanesOn(SocketThread thread) {
-        return new NetworkThreads(this, thread.eventLoop(), new SharedConnections(), null);
+        return new NetworkThreads(this, thread.eventLoop(), new SharedConnections(), new SharedConnections(), null);
     }
 
     /// The same urgent lanes, for gateways that also share their connections for questions, on one of those threads.
     public NetworkThreads sharingQuestions() {
-        return new NetworkThreads(this, urgent, onUrgent, queries.next());
+        return new NetworkThreads(this, urgent, onUrgent, onBulk, queries.next());
     }
 
     /// The thread of the votes lanes between nodes.
@@ -102,6 +109,7 @@ public final class NetworkThreads implements AutoCloseable {
 
     SharedConnections sharedOn(EventLoop thread) {
         if (thread.equals(asking)) return onAsking;
+        if (urgent != null && thread.equals(bulk.next())) return onBulk;
         return thread.equals(urgent) ? onUrgent : new SharedConnections();
     }
 

@@ -13,6 +13,7 @@ import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Message;
+import meridian.protocol.message.PostMessage;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import meridian.transport.network.Sandbox.Change;
@@ -95,6 +96,18 @@ class SharedConnectionTest {
             assertEquals(new Delivery(tenant.network.self(), new ClientMessage.Poll(bank)), atB.next());
             b.send(tenant.network.self(), answer);
             assertEquals(new Delivery(B, answer), tenant.inbox.next());
+        }
+        assertEquals(LANES + 1, b.connectionCount());
+    }
+
+    @Test
+    void andSoDoTheirLetters() throws Exception {
+        for (int bank = 0; bank < 3; bank++) {
+            Tenant tenant = connected(bank);
+            tenant.network.send(B, new PostMessage.Listen(bank));
+            assertEquals(new Delivery(tenant.network.self(), new PostMessage.Listen(bank)), atB.next());
+            b.send(tenant.network.self(), new PostMessage.Listening());
+            assertEquals(new Delivery(B, new PostMessage.Listening()), tenant.inbox.next());
         }
         assertEquals(LANES + 1, b.connectionCount());
     }
