@@ -38,8 +38,8 @@ public final class PostOffice implements Part {
     /// Four times the period at which a gateway says that it listens.
     private static final long PRESENT_NANOS = 2_000_000_000L;
 
-    /// A standby that takes a seat or falls behind stops answering, but carries on for so long. Gateways leave it within
-    /// 1.7 s, so no letter is lost. See `journal/bugs/letters-lost-at-a-swap.md`.
+    /// A standby that takes a seat or falls behind stops answering, but carries on for so long. Gateways leave it
+    /// within 1.7 s, so no letter is lost. See `journal/bugs/letters-lost-at-a-swap.md`.
     private static final long NOTICE_NANOS = 3_000_000_000L;
 
     private static final long KNOCK_NANOS = 200_000_000;

@@ -74,10 +74,11 @@ class MessagesAtASwapTest {
         Duration began = consortium.now();
         payments++;
         uncredited.put(offer.id(), began);
-        systems.send(consortium.bank(payer).gateway(), offer, systems.pacs008(offer, payee, 1), ofSeconds(25), status -> {
-            assertEquals(Verdict.PAID, status.verdict());
-            waits.add(consortium.now().minus(began));
-        });
+        systems.send(
+                consortium.bank(payer).gateway(), offer, systems.pacs008(offer, payee, 1), ofSeconds(25), status -> {
+                    assertEquals(Verdict.PAID, status.verdict());
+                    waits.add(consortium.now().minus(began));
+                });
     }
 
     private void accept(SimGateway payee, long ack) {
@@ -85,7 +86,9 @@ class MessagesAtASwapTest {
             for (Delivery each : page.messages()) {
                 if (each instanceof Delivery.Offered offered) systems.judge(payee, offered.ticket(), "");
                 else if (each instanceof Delivery.Ended ended)
-                    waits.add(consortium.now().minus(uncredited.remove(ended.fate().id())));
+                    waits.add(consortium
+                            .now()
+                            .minus(uncredited.remove(ended.fate().id())));
             }
             accept(payee, page.ack());
         });

@@ -281,7 +281,8 @@ class PostTest {
     @ValueSource(ints = {0, 1, 2})
     void noLetterWaitsWhenItsRelayTakesASeat(int victim) {
         var consortium = small(3).sites(3).start();
-        List<Clerk> clerks = IntStream.range(0, 6).mapToObj(bank -> clerk(consortium, bank)).toList();
+        List<Clerk> clerks =
+                IntStream.range(0, 6).mapToObj(bank -> clerk(consortium, bank)).toList();
         var _ = slowestRound(consortium, clerks, Duration.ofSeconds(6));
         var before = consortium.committee();
 
@@ -366,8 +367,9 @@ class PostTest {
         ask(consortium, payer, 20);
         var frames = new AtomicInteger();
         consortium.network().tap((machine, message) -> {
-            if (machine.startsWith("gateway") && message instanceof Carry carry && carry.parcel().array()[0] == FRAME)
-                frames.incrementAndGet();
+            if (machine.startsWith("gateway")
+                    && message instanceof Carry carry
+                    && carry.parcel().array()[0] == FRAME) frames.incrementAndGet();
         });
         ask(consortium, payer, 20);
         consortium.runFor(Duration.ofSeconds(1));
