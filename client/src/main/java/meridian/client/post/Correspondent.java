@@ -146,6 +146,14 @@ final class Correspondent {
         lines.clear();
     }
 
+    boolean isQuiet() {
+        if (!standing.isEmpty()) return false;
+        for (Line line : lines.values()) {
+            if (!line.isQuiet()) return false;
+        }
+        return true;
+    }
+
     void tick(Roster roster) {
         lines.values().removeIf(line -> line.hasEnded() || !line.card().isInForce(roster));
         askTheOthers();

@@ -92,6 +92,11 @@ public final class Line {
                         > BEHIND_NANOS;
     }
 
+    /// Whether nothing on it waits for a [#tick].
+    boolean isQuiet() {
+        return unacknowledged.isEmpty() && receipts.isEmpty();
+    }
+
     boolean hasEnded() {
         long now = loop.nanoTime();
         return unansweredNanos == null ? now - heardNanos > IDLE_NANOS : now - unansweredNanos > DEAD_NANOS;

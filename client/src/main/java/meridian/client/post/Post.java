@@ -17,6 +17,7 @@ import meridian.protocol.message.Message;
 import meridian.protocol.message.PostMessage;
 import meridian.protocol.message.PostMessage.Carry;
 import meridian.protocol.port.Loop;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ public final class Post {
     /// Null until the payment key has signed one.
     private @Nullable OwnKey key;
 
+    private @Nullable Roster tickedRoster;
     private long keyMadeNanos;
     private long standingBytes;
 
@@ -204,9 +206,15 @@ public final class Post {
                 || isOld
                 || !key.card().paymentKey().equals(gateway.post().signer().key())) renewKey();
         if (key == null) return;
-        relays.listen(key.card().box());
+        Roster roster = gateway.roster();
+        boolean isRosterNew = !roster.equals(tickedRoster);
+        tickedRoster = roster;
+        if (isRosterNew) relays.leaveTheSeated();
+        boolean hasListened = relays.listen(key.card().box());
         for (Correspondent bank : banks.values()) {
-            bank.tick(gateway.roster());
+            // Most are quiet at any time, and those have only to follow the relays and the roster.
+            if (!hasListened && !isRosterNew && bank.isQuiet()) continue;
+            bank.tick(roster);
             bank.callIfNeeded(key.card());
         }
     }

@@ -37,10 +37,10 @@ final class Relays {
         startedNanos = loop.nanoTime();
     }
 
-    void listen(long atBox) {
-        leaveTheSeated();
+    /// Calls on every relay, if that is due. Says whether it was, since only then are silent ones given up.
+    boolean listen(long atBox) {
         long now = loop.nanoTime();
-        if (atBox == box && now - listenedNanos < LISTEN_NANOS) return;
+        if (atBox == box && now - listenedNanos < LISTEN_NANOS) return false;
         box = atBox;
         listenedNanos = now;
         answeredNanos.values().removeIf(at -> now - at > SILENT_NANOS);
@@ -49,10 +49,11 @@ final class Relays {
         for (Role role : List.of(Role.STANDBY, Role.CORE)) {
             for (Peer.Node relay : nodes(role)) gateway.post().send(relay, new PostMessage.Listen(box));
         }
+        return true;
     }
 
     /// A standby that takes a seat carries on only until gateways have left it, and reads at a member's pace.
-    private void leaveTheSeated() {
+    void leaveTheSeated() {
         for (Peer.Node standby : standbys) {
             if (!gateway.roster().isSeated(standby.name())) continue;
             answeredNanos.remove(standby);
