@@ -28,6 +28,7 @@ import meridian.client.core.trust.Assembler;
 import meridian.client.core.trust.Certificates;
 import meridian.client.core.trust.CheckBudget;
 import meridian.client.core.trust.EarlyCertificates;
+import meridian.client.core.trust.FeedSource;
 import meridian.client.core.trust.Fitness;
 import meridian.client.core.trust.Floor;
 import meridian.client.core.trust.Forks;
@@ -79,6 +80,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     final Feeds feeds;
     final Receipts receipts;
     final Survey survey;
+    final FeedSource feedSource;
     final Forks forks;
     final Rosters rosters;
     final Agents agents;
@@ -117,6 +119,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         restartWatch = new RestartWatch(environment, certificates, nodes);
         queries = new Queries(environment, nodes, certificates);
         survey = new Survey(environment, nodes, queries);
+        feedSource = new FeedSource(nodes, survey);
         mail = new Mail(loop, queries::isOpen, this::receive);
         var proven = new ProvenBatches(environment.heap().cache());
         inbox = new Inbox(loop, environment.settings(), this::afterCalls);

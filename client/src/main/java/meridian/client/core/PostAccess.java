@@ -10,10 +10,12 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import meridian.client.Answer;
+import meridian.client.GatewayState;
 import meridian.client.ProvenPage;
 import meridian.client.core.port.Environment;
 import meridian.client.core.read.FeedPosition;
 import meridian.client.core.read.Read;
+import meridian.client.core.trust.Nodes;
 import meridian.protocol.agent.AgentView;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
@@ -94,14 +96,28 @@ public final class PostAccess {
                 timeout,
                 deadline -> position.read(
                         engine.certificates,
-                        () -> engine.reads
-                                .provenPage(fromHeight, 0, deadline)
-                                .thenCompose(page -> engine.rosters.named(page, deadline))
-                                .thenCompose(page -> tellsCallers ? onceGiven(page, deadline) : completedFuture(page)),
+                        () -> tellsCallers
+                                ? pageToTell(fromHeight, deadline)
+                                : page(fromHeight, Nodes.Route.FOLLOWERS, deadline),
                         Page::new));
     }
 
+    private CompletableFuture<ProvenPage> page(long fromHeight, Nodes.Route route, long deadlineNanos) {
+        return engine.reads
+                .provenPage(fromHeight, 0, route, deadlineNanos)
+                .thenCompose(page -> engine.rosters.named(page, deadlineNanos));
+    }
+
+    /// As a rule nobody waits at a spare, which would only double the members' questions.
+    private CompletableFuture<ProvenPage> pageToTell(long fromHeight, long deadlineNanos) {
+        Nodes.Route route = engine.tenure.state() == GatewayState.WRITING
+                ? engine.feedSource.routeFor(fromHeight, engine.rosters.current())
+                : Nodes.Route.FOLLOWERS;
+        return page(fromHeight, route, deadlineNanos).thenCompose(page -> onceGiven(page, deadlineNanos));
+    }
+
     private CompletableFuture<ProvenPage> onceGiven(ProvenPage page, long deadlineNanos) {
+        engine.feedSource.served(page);
         List<FeedSection> sections = page.page().sections();
         long height =
                 sections.isEmpty() ? 0 : engine.floor.give(sections.getLast().height());

@@ -48,7 +48,7 @@ public final class Feeds {
     }
 
     private CompletableFuture<Feed> committed(FeedPosition from, long least, boolean hasCaller, long deadlineNanos) {
-        return reads.provenPage(from.height(), least, deadlineNanos)
+        return reads.provenPage(from.height(), least, Nodes.Route.FOLLOWERS, deadlineNanos)
                 .thenCompose(page -> rosters.named(page, deadlineNanos))
                 .thenCompose(page -> reads.feed(page, from.index(), least, hasCaller, deadlineNanos));
     }

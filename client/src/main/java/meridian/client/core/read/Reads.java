@@ -234,10 +234,11 @@ public final class Reads implements Guests.Lookups {
     }
 
     /// No page reaches the loop unless it leads to its anchor: see [Screen].
-    public CompletableFuture<ProvenPage> provenPage(long fromHeight, long minHeight, long deadlineNanos) {
+    public CompletableFuture<ProvenPage> provenPage(
+            long fromHeight, long minHeight, Nodes.Route route, long deadlineNanos) {
         long leastState = floor.leastState(Math.max(minHeight, fromHeight - 1));
         var question = new Question.Feed(fromHeight, leastState);
-        return queries.ask(question, Nodes.Route.FOLLOWERS, deadlineNanos, (finding, anchor) -> {
+        return queries.ask(question, route, deadlineNanos, (finding, anchor) -> {
             if (!(finding instanceof Finding.Feed(var page)) || page.bank() != bank) return null;
             // A page must make progress, or a liar could hold the reader in place for ever.
             long least = page.end() instanceof FeedPage.InState ? leastState : fromHeight;

@@ -204,11 +204,14 @@ public final class Queries {
         return backedOff(holdsUpAnOpening(query) ? hedgeNanos / 2 : firstPatienceNanos(query), roundsOf(query));
     }
 
-    /// A page of history is large, and a node holds a question about the feed until there is news.
+    /// A page of history is large, and a node holds a question about the feed until there is news. A member is asked
+    /// for
+    /// a small page, and may be the very leader that has hung.
     private long firstPatienceNanos(Open<?> query) {
         boolean isPage = query.route == Nodes.Route.ARCHIVES || query.route == Nodes.Route.TAIL;
-        boolean isSlow = isPage || query.question instanceof Question.Feed;
-        return environment.settings().hedgeAfter().toNanos() * (isSlow ? 5 : 1);
+        int ofFeed = query.route == Nodes.Route.AHEAD && query.attempts == 1 ? 3 : 5;
+        int hedges = isPage ? 5 : query.question instanceof Question.Feed ? ofFeed : 1;
+        return environment.settings().hedgeAfter().toNanos() * hedges;
     }
 
     private int roundsOf(Open<?> query) {

@@ -42,9 +42,12 @@ public final class Survey {
     }
 
     public void reading() {
-        long now = loop.nanoTime();
-        if (now - readNanos >= IDLE_NANOS) hurried = FIRST_ROUNDS * nodes.surveyedCount();
-        readNanos = now;
+        if (!isReading()) hurried = FIRST_ROUNDS * nodes.surveyedCount();
+        readNanos = loop.nanoTime();
+    }
+
+    boolean isReading() {
+        return loop.nanoTime() - readNanos < IDLE_NANOS;
     }
 
     private void dialAhead(long now) {
@@ -56,7 +59,7 @@ public final class Survey {
     public void tick() {
         long now = loop.nanoTime();
         if (now - dialledNanos >= DIAL_PAUSE_NANOS) dialAhead(now);
-        if (now - readNanos >= IDLE_NANOS || now - nextNanos < 0) return;
+        if (!isReading() || now - nextNanos < 0) return;
         if (hurried > 0) hurried--;
         nextNanos = hurried > 0 ? now : now + PAUSE_NANOS;
         var _ = queries.ask(
