@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import meridian.client.GatewayState;
 import meridian.client.Lineage;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
@@ -32,6 +33,11 @@ public final class FeedReader {
     private static final long HURRIED_PACE_NANOS = 10_000_000;
     private static final long STUCK_NANOS = Duration.ofMinutes(1).toNanos();
 
+    /// Between two questions for views that tell callers, while nobody has had or expected news for [#ALERT_NANOS].
+    private static final long QUIET_PACE_NANOS = 500_000_000;
+
+    private static final long ALERT_NANOS = Duration.ofMinutes(1).toNanos();
+
     /// The most that is read again after a crash. A small bank would take days to fill a write buffer.
     private static final int UNSAVED_HEIGHTS = 10_000;
 
@@ -45,6 +51,7 @@ public final class FeedReader {
     private final List<Lane> lanes = new ArrayList<>();
     private long unsavedHeights;
     private long savedNanos;
+    private long alertedNanos;
 
     public FeedReader(Gateway gateway, Loop loop, Tables.Source source) {
         this(gateway, loop, source, UNSAVED_HEIGHTS);
@@ -66,6 +73,20 @@ public final class FeedReader {
     /// Any thread may ask.
     public Tables.Source source() {
         return source;
+    }
+
+    /// Someone may soon wait for an entry, so the views that tell callers keep their own pace for a while.
+    public void expectNews() {
+        boolean wasQuiet = isQuiet();
+        alertedNanos = loop.nanoTime();
+        if (!wasQuiet) return;
+        for (Lane lane : lanes) {
+            if (lane.isResting && lane.tellsCallers()) lane.askAfter(0);
+        }
+    }
+
+    private boolean isQuiet() {
+        return loop.nanoTime() - alertedNanos > ALERT_NANOS;
     }
 
     /// Where a view has got to.
@@ -157,6 +178,7 @@ public final class FeedReader {
         public void follow(long height) {
             stopFollowing();
             next = height;
+            expectNews();
             var lane = new Lane(this);
             lanes.add(lane);
             lane.ask();
@@ -216,7 +238,10 @@ public final class FeedReader {
         }
 
         private long paceNanos() {
-            return next <= hurriedUntil ? HURRIED_PACE_NANOS : view.pace().toNanos();
+            if (next <= hurriedUntil) return HURRIED_PACE_NANOS;
+            return view.tellsCallers() && isQuiet()
+                    ? QUIET_PACE_NANOS
+                    : view.pace().toNanos();
         }
     }
 
@@ -279,18 +304,24 @@ public final class FeedReader {
             for (Seat seat : seats) {
                 if (seat.listens && seat.goesWith(followers.getFirst())) takers.add(seat);
             }
-            List<CompletableFuture<Taker>> prepared = takers.stream()
-                    .map(seat -> seat.view.prepare(seat.listens ? page : page.from(seat.next)))
-                    .toList();
-            var all = CompletableFuture.allOf(prepared.toArray(CompletableFuture<?>[]::new))
-                    .thenApply(_ -> page);
-            if (all.state() == Future.State.SUCCESS) take(page, takers, prepared);
-            else await(mine, all, _ -> take(page, takers, prepared));
+            var prepared = new ArrayList<CompletableFuture<Taker>>(takers.size());
+            boolean isReady = true;
+            for (Seat seat : takers) {
+                prepared.add(seat.view.prepare(seat.listens ? page : page.from(seat.next)));
+                isReady &= prepared.getLast().state() == Future.State.SUCCESS;
+            }
+            if (isReady) {
+                take(page, takers, prepared);
+            } else {
+                var all = CompletableFuture.allOf(prepared.toArray(CompletableFuture<?>[]::new));
+                await(mine, all, _ -> take(page, takers, prepared));
+            }
         }
 
         /// A page that has raised no floor cannot serve a view that tells callers, whose own next page takes this lane
         /// on.
         private void takeOnLanesWithin(Stretch page) {
+            if (lanes.size() == 1) return;
             for (Lane other : List.copyOf(lanes)) {
                 if (other.equals(this) || !other.followers.getFirst().goesWith(followers.getFirst())) continue;
                 if (other.nextHeight() < page.fromHeight() || other.nextHeight() > page.throughHeight() + 1) continue;
@@ -313,8 +344,11 @@ public final class FeedReader {
                 seat.next = page.throughHeight() + 1;
                 new Position(seat.next, seat.restarts).addTo(changes, seat.view.name());
             }
+            // A spare has its writer's entries, but as a rule no caller.
+            if (!page.entries().isEmpty() && gateway.status().state() == GatewayState.WRITING) expectNews();
             // The next page comes while this one is written.
-            if (page.reachesTheEnd()) askAfter(Math.max(0, askedNanos + paceNanos() - loop.nanoTime()));
+            long restNanos = page.reachesTheEnd() ? askedNanos + paceNanos() - loop.nanoTime() : 0;
+            if (restNanos > 0) askAfter(restNanos);
             else ask();
             tables.write(changes);
             // Only now, or what a view's user stores of an entry could outlive the entry.
@@ -359,15 +393,22 @@ public final class FeedReader {
         }
 
         private long nextHeight() {
-            return followers.stream().mapToLong(seat -> seat.next).min().orElseThrow();
+            long least = Long.MAX_VALUE;
+            for (Seat seat : followers) least = Math.min(least, seat.next);
+            return least;
         }
 
         private long paceNanos() {
-            return followers.stream().mapToLong(Seat::paceNanos).min().orElseThrow();
+            long least = Long.MAX_VALUE;
+            for (Seat seat : followers) least = Math.min(least, seat.paceNanos());
+            return least;
         }
 
         private boolean tellsCallers() {
-            return followers.stream().anyMatch(seat -> seat.view.tellsCallers());
+            for (Seat seat : followers) {
+                if (seat.view.tellsCallers()) return true;
+            }
+            return false;
         }
     }
 

@@ -96,13 +96,17 @@ public final class StoredCredits implements CreditIndex {
 
     @Override
     public void fatesOf(List<UUID> ids, BiConsumer<List<List<Fate>>, Seen> then) {
-        post(() -> then.accept(isFollowing ? rows().fatesOf(ids) : Collections.nCopies(ids.size(), List.of()), seen));
+        post(() -> {
+            reader.expectNews();
+            then.accept(isFollowing ? rows().fatesOf(ids) : Collections.nCopies(ids.size(), List.of()), seen);
+        });
     }
 
     @Override
     public void find(CreditQuery query, Consumer<CreditsFound> then) {
         Runnable answer = () -> then.accept(find(query));
         post(() -> {
+            reader.expectNews();
             if (seen.height() >= query.onceRead()) {
                 answer.run();
                 return;

@@ -14,12 +14,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.client.table.TableFolder;
 import meridian.client.table.Tables;
 import meridian.client.view.FeedReader;
 import meridian.client.view.FeedView;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Question;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.FeedEntry;
@@ -113,6 +116,33 @@ class OneReaderTest {
 
             // Of the store's owner, and of the positions.
             while (savedFilesIn(store.path()) < 2) Thread.sleep(10);
+        }
+    }
+
+    @Test
+    void aBankWithNoNewsForAMinuteAsksSeldomUntilItExpectsSome(@TempDir Path dir) {
+        var questions = new AtomicInteger();
+        consortium.network().watch(sent -> {
+            if (sent.isFrom(banks.payee)
+                    && sent.message() instanceof ClientMessage.Query query
+                    && query.question() instanceof Question.Feed) questions.incrementAndGet();
+        });
+        try (var store = new TableFolder(dir)) {
+            var reader = new FeedReader(banks.payee.core(), banks.payee.loop("views"), store);
+            var view = new Recording("quick", true);
+            reader.loop().post(() -> reader.join(view).follow(1));
+            consortium.runFor(ofSeconds(61));
+            questions.set(0);
+            consortium.runFor(ofSeconds(2));
+            assertEquals(4, questions.get());
+
+            // Just after an answer, so it would rest for longest.
+            consortium.await("a question", () -> questions.get() > 4);
+            consortium.runFor(ofMillis(150));
+            reader.loop().post(reader::expectNews);
+            payFor(ofMillis(50));
+            consortium.runFor(ofMillis(100));
+            assertEquals(1, view.entries.size());
         }
     }
 
