@@ -1,5 +1,6 @@
 package meridian.protocol.message;
 
+import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
@@ -185,7 +186,9 @@ public sealed interface ClientMessage extends Message {
 
         @Override
         public List<Signed<?>> statements() {
-            return pushes.stream().<Signed<?>>map(Push::signed).toList();
+            var statements = new ArrayList<Signed<?>>(pushes.size());
+            for (Push push : pushes) statements.add(push.signed);
+            return statements;
         }
 
         static Executed read(Reader in) {

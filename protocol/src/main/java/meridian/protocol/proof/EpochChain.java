@@ -5,6 +5,7 @@ import static meridian.protocol.wire.MalformedException.require;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.SigningDomain;
@@ -204,6 +205,11 @@ public final class EpochChain {
     }
 
     public Verdict check(Certificate<Commit> certificate) {
+        return check(certificate, committee -> certificate.isValid(domain, committee));
+    }
+
+    /// The same, for a caller that may know already whether a committee has signed it.
+    public Verdict check(Certificate<Commit> certificate, Predicate<Committee> isSignedBy) {
         Commit commit = certificate.statement();
         Committee committee = committeeOf(commit.epoch());
         if (committee == null) return commit.epoch() > epoch() ? Verdict.UNKNOWN_EPOCH : Verdict.OUTSIDE_EPOCH;
@@ -219,7 +225,7 @@ public final class EpochChain {
             }
             if (!isTheEnd && end instanceof Handover.Restarted) return Verdict.OUTSIDE_EPOCH;
         }
-        return certificate.isValid(domain, committee) ? Verdict.VALID : Verdict.NO_QUORUM;
+        return isSignedBy.test(committee) ? Verdict.VALID : Verdict.NO_QUORUM;
     }
 
     public boolean isValid(Certificate<Commit> certificate) {

@@ -18,7 +18,13 @@ public record Heap(Budgets process, Budget.Share queue, Budget.Share cache, Budg
     /// @param letters for what other banks have sent. It is apart, since open offers wait for room there
     /// @param company tells one that floods whether another pays
     public record Budgets(
-            Budget work, Budget queues, Budget caches, Budget pages, Budget letters, FloodLimit.Company company) {
+            Budget work,
+            Budget queues,
+            Budget caches,
+            Budget pages,
+            Budget letters,
+            FloodLimit.Company company,
+            SharedCertificates certificates) {
         public static Budgets of(long heapBytes) {
             var work = new Budget(heapBytes / 4);
             return new Budgets(
@@ -27,7 +33,8 @@ public record Heap(Budgets process, Budget.Share queue, Budget.Share cache, Budg
                     new Budget(heapBytes / 16),
                     new Budget(heapBytes / 16),
                     new Budget(heapBytes / 8),
-                    new FloodLimit.Company());
+                    new FloodLimit.Company(),
+                    new SharedCertificates());
         }
     }
 

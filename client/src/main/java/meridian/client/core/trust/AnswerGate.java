@@ -85,6 +85,7 @@ public final class AnswerGate {
     }
 
     public void tick() {
+        if (waiters.isEmpty()) return;
         long now = loop.nanoTime();
         fail(waiter -> waiter.deadlineNanos - now <= 0);
     }
@@ -115,7 +116,9 @@ public final class AnswerGate {
         syncedHeight = Math.max(syncedHeight, answered.height());
         syncs.removeIf(sync -> sync.height <= syncedHeight);
         take(waiter -> waiter.height <= syncedHeight).forEach(waiter -> waiter.passed.complete(null));
-        waiters.stream().mapToLong(Waiter::height).max().ifPresent(this::sync);
+        long highest = 0;
+        for (Waiter waiter : waiters) highest = Math.max(highest, waiter.height);
+        if (highest > 0) sync(highest);
     }
 
     private void fail(Predicate<Waiter> which) {

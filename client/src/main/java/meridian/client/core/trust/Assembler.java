@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import meridian.client.core.port.Environment;
+import meridian.client.core.port.SharedCertificates;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.SigningDomain;
@@ -15,7 +16,6 @@ import meridian.protocol.proof.BatchProof;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Outcome;
-import meridian.protocol.vote.Tally;
 import org.jspecify.annotations.Nullable;
 
 /// Builds certificates from the OUTCOMEs and COMMITs that members push, and releases the results that came with them.
@@ -53,15 +53,15 @@ public final class Assembler {
     private final class Round {
         final long openedNanos = loop.nanoTime();
         final List<Held> held = new ArrayList<>();
-        final Tally<Commit> commits;
-        final EarlyTally outcomes;
+        final ResultTally<Commit> commits;
+        final ResultTally<Outcome> outcomes;
 
         @Nullable
         Certificate<Outcome> early;
 
         Round(Committee committee) {
-            commits = new Tally<>(certificates.epochs().domain(), committee);
-            outcomes = new EarlyTally(unmetered, committee);
+            commits = new ResultTally<>(unmetered, committee, shared);
+            outcomes = new ResultTally<>(unmetered, committee, shared);
         }
     }
 
@@ -71,12 +71,15 @@ public final class Assembler {
     private final Map<Position, Round> rounds = new LinkedHashMap<>();
     private final Map<String, Long> heldBytes = new HashMap<>();
 
-    /// OUTCOMEs are checked when a later one arrives, so a [CheckBudget] would blame the wrong member for them.
+    /// Statements are checked when a later one arrives, so a [CheckBudget] would blame the wrong member for them.
     private final SigningDomain unmetered;
+
+    private final SharedCertificates shared;
 
     public Assembler(Environment environment, Certificates certificates, Listener listener) {
         this.loop = environment.loop();
         this.unmetered = environment.genesis().domain(environment.scheme());
+        this.shared = environment.heap().process().certificates();
         this.certificates = certificates;
         this.listener = listener;
     }

@@ -3,6 +3,7 @@ package meridian.client.core.trust;
 import java.util.List;
 import java.util.TreeMap;
 import meridian.client.core.port.Environment;
+import meridian.client.core.port.SharedCertificates;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.proof.Anchor;
@@ -41,6 +42,7 @@ public final class Certificates {
 
     private final Pulse pulse;
     private final Listener listener;
+    private final SharedCertificates shared;
     private final TreeMap<Long, Certificate<Commit>> recent = new TreeMap<>();
     private EpochChain epochs;
     private long height;
@@ -52,6 +54,7 @@ public final class Certificates {
     public Certificates(Environment environment, SignatureScheme scheme, Listener listener) {
         this.pulse = new Pulse(environment.loop());
         this.listener = listener;
+        this.shared = environment.heap().process().certificates();
         this.epochs = EpochChain.of(environment.genesis(), scheme).extend(environment.handovers());
         for (Handover handover : environment.handovers()) {
             if (handover instanceof Handover.Restarted)
@@ -124,9 +127,13 @@ public final class Certificates {
         if (!epochs.isTrusted(Anchor.of(offered))) return null;
         var known = at(offered.statement().height());
         if (known != null && known.statement().equals(offered.statement())) return known;
-        var verdict = epochs.check(offered);
+        Committee committee = epochs.committeeOf(offered.statement().epoch());
+        var checked = committee == null ? null : shared.of(offered.statement(), epochs.domain(), committee);
+        var certificate = checked == null ? offered : checked;
+        var verdict = epochs.check(
+                certificate, signers -> checked != null || shared.check(offered, epochs.domain(), signers));
         if (verdict == EpochChain.Verdict.OUTSIDE_EPOCH) checkPastTheEnd(offered);
-        return verdict == EpochChain.Verdict.VALID && add(offered, wasFetched) ? offered : null;
+        return verdict == EpochChain.Verdict.VALID && add(certificate, wasFetched) ? certificate : null;
     }
 
     /// Takes a certificate whose signatures have been checked, and says whether it fits all the others.

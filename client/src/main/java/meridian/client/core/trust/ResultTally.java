@@ -5,37 +5,42 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import meridian.client.core.port.SharedCertificates;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.vote.Certificate;
-import meridian.protocol.vote.Outcome;
+import meridian.protocol.vote.Result;
 import meridian.protocol.vote.Signed;
 import org.jspecify.annotations.Nullable;
 
-/// Gathers the first early certificate of one height, of either grade. No signature is checked until enough members
-/// agree to make a certificate, so a grade that falls short costs nothing, and a liar costs one check for each
-/// statement that honest members have signed too.
-final class EarlyTally {
-    private static final class Signers {
+/// Gathers one height's COMMIT certificate, or its first early one of either grade. No signature is checked until
+/// enough members agree to make a certificate, and none if a neighbour has made it by then. So a grade that falls short
+/// costs nothing, and a liar costs one check for each statement that honest members have signed too.
+final class ResultTally<S extends Result> {
+    private final class Signers {
         final BitSet heard = new BitSet();
         final List<Certificate.SeatSignature> valid = new ArrayList<>();
-        final List<Signed<Outcome>> unchecked = new ArrayList<>();
+        final List<Signed<S>> unchecked = new ArrayList<>();
     }
 
     private final SigningDomain domain;
     private final Committee committee;
-    private final Map<Outcome, Signers> byStatement = new HashMap<>();
+    private final SharedCertificates shared;
+    private final Map<S, Signers> byStatement = new HashMap<>();
 
-    EarlyTally(SigningDomain domain, Committee committee) {
+    ResultTally(SigningDomain domain, Committee committee, SharedCertificates shared) {
         this.domain = domain;
         this.committee = committee;
+        this.shared = shared;
     }
 
-    /// Returns a valid certificate if this signature completes one.
+    /// Returns a valid certificate of its statement if this signature completes one, or a neighbour has one.
     ///
     /// @param signed came from its seat's own connection, so a forgery takes no other member's place
     @Nullable
-    Certificate<Outcome> add(Signed<Outcome> signed) {
+    Certificate<S> add(Signed<S> signed) {
+        Certificate<S> known = shared.of(signed.statement(), domain, committee);
+        if (known != null) return known;
         Signers signers = byStatement.computeIfAbsent(signed.statement(), _ -> new Signers());
         if (signers.heard.get(signed.seat())) return null;
         signers.heard.set(signed.seat());
@@ -43,10 +48,12 @@ final class EarlyTally {
         int needed = signed.statement().signersNeeded(committee);
         while (signers.valid.size() < needed) {
             if (signers.valid.size() + signers.unchecked.size() < needed) return null;
-            Signed<Outcome> next = signers.unchecked.removeLast();
+            Signed<S> next = signers.unchecked.removeLast();
             if (next.isValid(domain, committee))
                 signers.valid.add(new Certificate.SeatSignature(next.seat(), next.signature()));
         }
-        return new Certificate<>(signed.statement(), signers.valid);
+        var certificate = new Certificate<>(signed.statement(), signers.valid);
+        shared.add(certificate, domain, committee);
+        return certificate;
     }
 }
