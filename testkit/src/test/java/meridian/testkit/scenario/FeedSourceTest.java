@@ -2,6 +2,7 @@ package meridian.testkit.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -59,7 +60,7 @@ class FeedSourceTest {
         assertTrue(consortium.members().contains(onlySourceOf(payee)));
         assertEquals(payee.site(), onlySourceOf(payee).site());
         for (SimGateway each : List.of(spare, idle))
-            assertFalse(askedBy.get(each.name()).stream().anyMatch(consortium.members()::contains));
+            assertFalse(sourcesOf(each).stream().anyMatch(consortium.members()::contains));
     }
 
     @Test
@@ -83,9 +84,13 @@ class FeedSourceTest {
     }
 
     private SimNode onlySourceOf(SimGateway gateway) {
-        Set<SimNode> asked = askedBy.get(gateway.name());
+        Set<SimNode> asked = sourcesOf(gateway);
         assertEquals(1, asked.size());
         return asked.iterator().next();
+    }
+
+    private Set<SimNode> sourcesOf(SimGateway gateway) {
+        return requireNonNull(askedBy.get(gateway.name()));
     }
 
     private void follow(SimGateway gateway, long fromHeight) {
