@@ -1,16 +1,17 @@
 package meridian.server.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpUtil;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /// A response body as a blocking stream. At most one chunk is in flight while the next is filled.
@@ -26,7 +27,9 @@ final class ChunkedOutput extends OutputStream {
     private byte[] chunk = new byte[FIRST_BYTES];
     private int filled;
     private ChannelFuture inFlight;
-    private @Nullable HttpResponse heldHead;
+    private @Nullable LongFunction<byte[]> heldHead;
+    private boolean isFramed = true;
+    private long measuredBytes = ResponseHead.UNTOLD;
     private long bytesLeft = Long.MAX_VALUE;
 
     /// It fails if the caller takes no chunk for `idle`, and at the first if the body is not wanted.
@@ -37,15 +40,22 @@ final class ChunkedOutput extends OutputStream {
         this.inFlight = channel.newSucceededFuture();
     }
 
-    /// Sends the head with the first chunk, so that the body can still be [measured][#measure].
-    void hold(HttpResponse head) {
+    static ByteBuf lastChunk() {
+        return Unpooled.copiedBuffer("0\r\n\r\n", US_ASCII);
+    }
+
+    /// For HTTP/1.0, which has no chunks. The head leaves with the first bytes, so that the body can still be
+    /// [measured][#measure].
+    ///
+    /// @param head is given the body's length, or [ResponseHead#UNTOLD]
+    void sendUnframed(LongFunction<byte[]> head) {
         heldHead = head;
+        isFramed = false;
     }
 
     /// If the head is still held, it gets the length of what `trial` writes.
     void measure(Response.Stream trial) throws IOException {
-        HttpResponse head = heldHead;
-        if (head == null) return;
+        if (heldHead == null) return;
         bytesLeft = filled;
         trial.writeTo(new OutputStream() {
             @Override
@@ -59,7 +69,7 @@ final class ChunkedOutput extends OutputStream {
                 bytesLeft += length;
             }
         });
-        HttpUtil.setContentLength(head, bytesLeft);
+        measuredBytes = bytesLeft;
     }
 
     @Override
@@ -88,14 +98,23 @@ final class ChunkedOutput extends OutputStream {
     @Override
     public void flush() throws IOException {
         if (filled > bytesLeft) throw new IOException("the body is longer than it was measured to be");
-        if (heldHead != null) inFlight = channel.writeAndFlush(heldHead);
+        if (heldHead != null) inFlight = channel.writeAndFlush(Unpooled.wrappedBuffer(heldHead.apply(measuredBytes)));
         heldHead = null;
         if (filled == 0) return;
         if (!isWanted) throw new IOException("nobody wants the body");
         if (!inFlight.awaitUninterruptibly(idle.toMillis())) throw new IOException("the caller does not read");
         if (!inFlight.isSuccess()) throw new IOException("the caller left", inFlight.cause());
-        inFlight = channel.writeAndFlush(new DefaultHttpContent(Unpooled.copiedBuffer(chunk, 0, filled)));
+        inFlight = channel.writeAndFlush(isFramed ? framed() : Unpooled.copiedBuffer(chunk, 0, filled));
         bytesLeft -= filled;
         filled = 0;
+    }
+
+    private ByteBuf framed() {
+        byte[] size = (Integer.toHexString(filled) + "\r\n").getBytes(US_ASCII);
+        return Unpooled.buffer(size.length + filled + 2)
+                .writeBytes(size)
+                .writeBytes(chunk, 0, filled)
+                .writeByte('\r')
+                .writeByte('\n');
     }
 }

@@ -94,6 +94,12 @@ final class Exchange {
         bodyBytes += added;
     }
 
+    /// In place of [#append], for a whole body of the length that was announced.
+    void adopt(byte[] whole) {
+        body = whole;
+        bodyBytes = whole.length;
+    }
+
     private void charge(int bytes) {
         take((long) bytes * request.weight());
     }

@@ -35,6 +35,15 @@ final class HalfClosingTls extends SslHandler {
         });
     }
 
+    /// The JDK's ciphers work only on arrays, and would make new ones for each record that lies outside the heap.
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        var read = (ByteBuf) message;
+        ByteBuf onHeap = context.alloc().heapBuffer(read.readableBytes()).writeBytes(read);
+        read.release();
+        super.channelRead(context, onHeap);
+    }
+
     /// In TLS 1.2 the engine would end both directions at an alert, and would take a second handshake.
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws SSLException {

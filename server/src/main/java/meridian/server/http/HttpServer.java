@@ -5,7 +5,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -91,7 +90,7 @@ public final class HttpServer implements AutoCloseable {
         var decoder = new PausingDecoder();
         channel.config().setRecvByteBufAllocator(decoder.readSizes());
         channel.pipeline()
-                .addLast(new HttpResponseEncoder(), decoder)
+                .addLast(decoder)
                 .addLast(new RequestReader(routes, limits, shares, lobby, channel, decoder, certificate));
         Drain begun = drain;
         if (begun != null) begun.end(channel);

@@ -18,32 +18,32 @@ final class KnownHead {
     private static final Pattern LENGTH = Pattern.compile("\r\ncontent-length: ?([0-9]+)\r\n");
 
     /// A whole request with such a head.
-    ///
-    /// @param bytes of its head and body together
-    record Repeat(byte[] body, int bytes) {}
+    record Repeat(Head head, byte[] body) {}
 
+    private final Head meaning;
     private final byte[] head;
     private final int digitsFrom;
     private final int digitsUntil;
 
-    private KnownHead(byte[] head, int digitsFrom, int digitsUntil) {
+    private KnownHead(Head meaning, byte[] head, int digitsFrom, int digitsUntil) {
+        this.meaning = meaning;
         this.head = head;
         this.digitsFrom = digitsFrom;
         this.digitsUntil = digitsUntil;
     }
 
     /// Null unless that length alone says where its body ends, and its caller sends that unasked.
-    static @Nullable KnownHead of(byte[] head) {
+    static @Nullable KnownHead of(byte[] head, Head meaning) {
         String text = new String(head, ISO_8859_1).toLowerCase(Locale.ROOT);
         if (text.contains("transfer-encoding") || text.contains("expect")) return null;
         Matcher length = LENGTH.matcher(text);
         boolean hasOne = length.find() && text.indexOf("content-length") == text.lastIndexOf("content-length");
-        return hasOne ? new KnownHead(head, length.start(1), length.end(1)) : null;
+        return hasOne ? new KnownHead(meaning, head, length.start(1), length.end(1)) : null;
     }
 
-    /// Null unless the buffer begins with one. It takes nothing from the buffer.
+    /// Null unless the buffer begins with one. Only then does it take anything from the buffer.
     @Nullable
-    Repeat atStartOf(ByteBuf in) {
+    Repeat takeFrom(ByteBuf in) {
         var first = new byte[Math.min(in.readableBytes(), head.length + MAX_DIGITS)];
         in.getBytes(in.readerIndex(), first);
         if (first.length < digitsFrom || !Arrays.equals(first, 0, digitsFrom, head, 0, digitsFrom)) return null;
@@ -55,7 +55,7 @@ final class KnownHead {
         if (length == 0 || end + length > in.readableBytes()) return null;
         if (!Arrays.equals(first, at, end, head, digitsUntil, head.length)) return null;
         var body = new byte[length];
-        in.getBytes(in.readerIndex() + end, body);
-        return new Repeat(body, end + length);
+        in.skipBytes(end).readBytes(body);
+        return new Repeat(meaning, body);
     }
 }

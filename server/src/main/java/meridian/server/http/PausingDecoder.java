@@ -16,7 +16,6 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Netty's decoder, made to stop at any point. Not reading the socket is too coarse, since one read can hold
@@ -41,9 +40,7 @@ final class PausingDecoder extends HttpRequestDecoder {
     /// The most that one read brings of a body of known length.
     static final int BODY_READ_BYTES = 128 << 10;
 
-    /// Is shown the bytes at the start of each request, and says whether it has taken that request.
-    private @Nullable Predicate<ByteBuf> shortcut;
-
+    private @Nullable KnownHead known;
     private byte @Nullable [] latestHead;
     private boolean isAtStart = true;
     private int headers;
@@ -72,14 +69,11 @@ final class PausingDecoder extends HttpRequestDecoder {
         };
     }
 
-    /// While it has one, it also keeps the [#latestHead].
-    void setShortcut(@Nullable Predicate<ByteBuf> taker) {
-        shortcut = taker;
-    }
-
-    /// Null unless that came in one piece, and is short.
-    byte @Nullable [] latestHead() {
-        return latestHead;
+    /// The head that was decoded last is sound, and means this. From now on a request that repeats it, and has come
+    /// whole, is passed on as one [KnownHead.Repeat].
+    void know(Head head) {
+        KnownHead next = latestHead == null ? null : KnownHead.of(latestHead, head);
+        if (next != null) known = next;
     }
 
     void pause() {
@@ -146,13 +140,18 @@ final class PausingDecoder extends HttpRequestDecoder {
             hasDiscarded = true;
             in.skipBytes(in.readableBytes());
         } else if (!paused || bodyBytesLeft > 0) {
-            if (isAtStart && shortcut != null && shortcut.test(in)) return;
+            KnownHead.Repeat repeat = isAtStart && known != null ? known.takeFrom(in) : null;
+            if (repeat != null) {
+                out.add(repeat);
+                return;
+            }
             int before = out.size();
             int from = in.readerIndex();
             super.decode(context, in, out);
             if (isAtStart) {
+                // Only a head that came in one piece, and has a body to follow, is worth knowing.
                 int bytes = in.readerIndex() - from;
-                boolean isKept = shortcut != null && out.size() > before && bytes <= KnownHead.MAX_BYTES;
+                boolean isKept = out.size() == before + 1 && bytes <= KnownHead.MAX_BYTES;
                 latestHead = isKept ? ByteBufUtil.getBytes(in, from, bytes) : null;
                 isAtStart = false;
             }

@@ -1,12 +1,8 @@
 package meridian.server.http;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.HttpResponseEncoder;
-import io.netty.util.AsciiString;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// that has the same head and that the [Door] and the handler would refuse too. That spares decoding, routing and
 /// encoding, which would take the thread from the work that was let in. See `journal/headroom.md`.
 public final class RepeatedRefusal {
-    private record Encoded(AsciiString date, byte[] bytes) {}
+    private record Encoded(String date, byte[] bytes) {}
 
     private final Response response;
     private volatile @Nullable Encoded latest;
@@ -35,20 +31,16 @@ public final class RepeatedRefusal {
 
     /// For a connection that owes no other answer, and stays open.
     void send(Channel channel) {
-        var encoder = channel.pipeline().context(HttpResponseEncoder.class);
-        var _ = encoder.writeAndFlush(Unpooled.wrappedBuffer(bytes()), encoder.voidPromise());
+        var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(bytes()), channel.voidPromise());
     }
 
     private byte[] bytes() {
         Encoded known = latest;
-        AsciiString date = HttpDate.now();
+        String date = HttpDate.now();
         if (known != null && known.date.equals(date)) return known.bytes;
-        var encoding = new EmbeddedChannel(new HttpResponseEncoder());
-        encoding.writeOutbound(ResponseWriter.whole(response, ResponseWriter.Manner.USUAL));
-        ByteBuf all = Unpooled.buffer();
-        for (ByteBuf part; (part = encoding.readOutbound()) != null; part.release()) all.writeBytes(part);
-        encoding.finishAndReleaseAll();
-        known = new Encoded(date, ByteBufUtil.getBytes(all));
+        byte[] content = ((Response.Bytes) response.body()).content();
+        byte[] head = ResponseHead.of(response, ResponseWriter.Manner.USUAL, content.length);
+        known = new Encoded(date, ByteBufUtil.getBytes(Unpooled.wrappedBuffer(head, content)));
         latest = known;
         return known.bytes;
     }

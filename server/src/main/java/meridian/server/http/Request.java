@@ -2,13 +2,8 @@ package meridian.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -18,7 +13,6 @@ import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// A request as a handler sees it. It may be kept and read from any thread.
@@ -26,21 +20,9 @@ public final class Request {
     /// Of a JSON array: its ids, its packed operations, their answers, and the response as it is built.
     public static final int COPIES_OF_AN_ARRAY = 4;
 
-    private static final String BEARER = "Bearer ";
-    private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?]*/?");
-    private static final Pattern COMPRESSED = Pattern.compile("(?i)gzip|deflate|compress|br|zstd");
     private static final byte[] NO_BODY = {};
 
-    private static final int BYTES_OF_A_HEADER = 128;
-
-    /// The line itself, and its decoded path and parameters.
-    private static final int COPIES_OF_A_URL = 4;
-    /// The collector would have to copy all the others for each request that waits, and every party pays for that.
-    private static final List<String> KEPT_HEADERS = List.of("content-type", "host", "origin");
-
-    private final String method;
-    private final Map<String, String> headers = HashMap.newHashMap(KEPT_HEADERS.size());
-    private final int headBytes;
+    private final Head head;
     private Executor thread;
     private @Nullable Party party;
     private String route = "";
@@ -53,9 +35,6 @@ public final class Request {
     private int copiesOfBody;
     private LongConsumer heap = _ -> {};
     private LongConsumer account = _ -> {};
-    private final @Nullable Token token;
-    private final String path;
-    private final Map<String, List<String>> query;
     private Map<String, String> pathParameters = Map.of();
     private byte[] body = NO_BODY;
     private long arrivedNanos = System.nanoTime();
@@ -69,45 +48,12 @@ public final class Request {
     public record TimeLimit(Duration timeout, Supplier<@Nullable HttpError> giveUp) {}
 
     Request(HttpRequest head, Executor thread) {
+        this(Head.of(head), thread);
+    }
+
+    Request(Head head, Executor thread) {
+        this.head = head;
         this.thread = thread;
-        method = head.method().name();
-        headBytes = bytesOf(head);
-        for (String name : KEPT_HEADERS) headers.computeIfAbsent(name, head.headers()::get);
-        this.token = tokenIn(head.headers().get(HttpHeaderNames.AUTHORIZATION));
-        try {
-            var uri = new QueryStringDecoder(withoutOrigin(head.uri()));
-            path = uri.path();
-            query = uri.parameters();
-        } catch (IllegalArgumentException e) {
-            throw malformed("the URL has a broken percent escape");
-        }
-    }
-
-    /// Refuses a head that two readers, such as a proxy and this server, could take differently.
-    static void checkFraming(HttpRequest head) {
-        HttpHeaders headers = head.headers();
-        int hosts = headers.getAll(HttpHeaderNames.HOST).size();
-        if (hosts > 1 || (hosts == 0 && !head.protocolVersion().equals(HttpVersion.HTTP_1_0))) {
-            throw malformed("a request must have one Host header");
-        }
-        if (headers.getAll(HttpHeaderNames.AUTHORIZATION).size() > 1) throw malformed("there are two tokens");
-        if (head.uri().indexOf('#') >= 0) throw malformed("the URL has a fragment");
-        for (String coding : headers.getAll(HttpHeaderNames.TRANSFER_ENCODING)) {
-            if (!coding.equalsIgnoreCase("chunked")) throw malformed("the only transfer coding is chunked");
-        }
-        String coding = headers.get(HttpHeaderNames.CONTENT_ENCODING);
-        if (coding != null && COMPRESSED.matcher(coding).find()) {
-            throw new HttpError(415, "unsupported_encoding", "send the body without compression");
-        }
-    }
-
-    private static String withoutOrigin(String target) {
-        return target.startsWith("/") ? target : ORIGIN.matcher(target).replaceFirst("/");
-    }
-
-    private static @Nullable Token tokenIn(@Nullable String authorization) {
-        if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) return null;
-        return Token.of(authorization.substring(BEARER.length()).strip());
     }
 
     /// Where to build the response. For a small request that is the connection's thread, which the response has to
@@ -121,12 +67,16 @@ public final class Request {
         return party == null ? PartyThreads.SPARE : party.blockingThreadsAt(route);
     }
 
+    Head head() {
+        return head;
+    }
+
     public String method() {
-        return method;
+        return head.method();
     }
 
     public String path() {
-        return path;
+        return head.path();
     }
 
     /// What stood in the place of `{name}` in the route's pattern.
@@ -138,12 +88,12 @@ public final class Request {
 
     /// Only `Content-Type`, `Host` and `Origin` are kept.
     public @Nullable String header(String name) {
-        return headers.get(name.toLowerCase(Locale.ROOT));
+        return head.headers().get(name.toLowerCase(Locale.ROOT));
     }
 
     @Nullable
     Token token() {
-        return token;
+        return head.token();
     }
 
     /// Empty while a [Routes.Guard] is looking at the request.
@@ -152,7 +102,7 @@ public final class Request {
     }
 
     public @Nullable String query(String name) {
-        List<String> values = query.get(name);
+        List<String> values = head.query().get(name);
         if (values == null) return null;
         if (values.size() > 1) throw badParameter(name + " is given more than once");
         return values.getFirst();
@@ -162,14 +112,13 @@ public final class Request {
     public long queryNumber(String name, long absent, long max) {
         String text = query(name);
         if (text == null) return absent;
-        String expected = name + " must be a whole number from 0 to " + max;
         try {
             long value = Long.parseLong(text);
-            if (value < 0 || value > max) throw badParameter(expected);
-            return value;
-        } catch (NumberFormatException e) {
-            throw badParameter(expected);
+            if (value >= 0 && value <= max) return value;
+        } catch (NumberFormatException _) {
+            // It is refused like one that is out of range.
         }
+        throw badParameter(name + " must be a whole number from 0 to " + max);
     }
 
     /// `true` or `false`, and false when absent.
@@ -182,7 +131,7 @@ public final class Request {
 
     /// Refuses any other query parameter, and a repeated one, so that none is silently ignored.
     public void allowOnly(Set<String> names) {
-        for (String name : query.keySet()) {
+        for (String name : head.query().keySet()) {
             if (!names.contains(name)) throw badParameter("this call has no parameter " + name);
             var _ = query(name);
         }
@@ -305,18 +254,7 @@ public final class Request {
 
     /// About the memory that reading the head took.
     int headBytes() {
-        return headBytes;
-    }
-
-    private static int bytesOf(HttpRequest head) {
-        int bytes = COPIES_OF_A_URL * head.uri().length();
-        for (var all = head.headers().iteratorCharSequence(); all.hasNext(); ) {
-            var header = all.next();
-            bytes += BYTES_OF_A_HEADER
-                    + header.getKey().length()
-                    + header.getValue().length();
-        }
-        return bytes;
+        return head.bytes();
     }
 
     int weight() {
@@ -343,10 +281,6 @@ public final class Request {
     void setBody(byte[] content) {
         body = content;
         arrivedNanos = System.nanoTime();
-    }
-
-    private static HttpError malformed(String message) {
-        return new HttpError(400, "malformed_request", message);
     }
 
     private static HttpError badParameter(String message) {

@@ -1,6 +1,5 @@
 package meridian.server.http;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -29,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /// A request that is charged to no token, because it has none or is refused, is answered before the next is read, and
 /// such requests are paced. A refused one is answered at once and the rest of its body is read and discarded. Closing
 /// instead would reset the connection under a caller that is still sending, which would then never see the reason.
-final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
+final class RequestReader extends SimpleChannelInboundHandler<Object> {
     private static final System.Logger LOG = System.getLogger(RequestReader.class.getName());
     private static final int MAX_PIPELINED = 128;
     private static final int UNCHARGED_PER_SECOND = 50;
@@ -49,7 +48,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private static final long REFUSAL_KEPT_NANOS = 10_000_000_000L;
 
     /// The connection's last request that its handler has refused.
-    private record Refused(KnownHead head, Request request, Party party, RepeatedRefusal.Offer offer) {}
+    private record Refused(Request request, Party party, RepeatedRefusal.Offer offer) {}
 
     private final Routes routes;
     private final HttpLimits limits;
@@ -128,8 +127,30 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    protected void channelRead0(ChannelHandlerContext context, Object decoded) {
         if (isLast) return;
+        if (decoded instanceof KnownHead.Repeat repeat) read(repeat);
+        else read((HttpObject) decoded);
+    }
+
+    private void read(KnownHead.Repeat repeat) {
+        if (refuseAgain(repeat)) return;
+        int bytes = repeat.body().length;
+        boolean isKept = false;
+        try {
+            beginRequest(Manner.USUAL);
+            Exchange exchange = admit(new Request(repeat.head(), channel.eventLoop()), bytes, Manner.USUAL);
+            isKept = true;
+            exchange.adopt(repeat.body());
+            dispatch(exchange);
+        } catch (HttpError refusal) {
+            refuse(refusal);
+        }
+        endRequest();
+        keepPace(isKept || !shares.isKnown(party), bytes, true);
+    }
+
+    private void read(HttpObject part) {
         int bytes = part instanceof HttpContent content ? content.content().readableBytes() : 0;
         boolean isKept = current != null || !shares.isKnown(party);
         try {
@@ -182,16 +203,31 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         heldBytes = beyond;
     }
 
-    private void begin(HttpRequest head) {
+    private void beginRequest(Manner ifRefused) {
         isInBody = true;
         deadline.requestBegan(System.nanoTime());
-        Manner asked = Manner.of(head);
-        boolean awaitsContinue = HttpUtil.is100ContinueExpected(head);
-        manner = asked.last();
-        Request.checkFraming(head);
+        manner = ifRefused;
+    }
+
+    private void begin(HttpRequest decoded) {
+        Manner asked = Manner.of(decoded);
+        boolean awaitsContinue = HttpUtil.is100ContinueExpected(decoded);
+        beginRequest(asked.last());
+        Head.checkFraming(decoded);
         // A caller that waits for "100 Continue" and is refused may or may not send its body.
         if (!awaitsContinue) manner = asked;
-        var request = new Request(head, channel.eventLoop());
+        var request = new Request(decoded, channel.eventLoop());
+        long length =
+                HttpUtil.isTransferEncodingChunked(decoded) ? Door.CHUNKED : HttpUtil.getContentLength(decoded, 0L);
+        admit(request, length, asked);
+        if (manner.equals(Manner.USUAL) && shares.isKnown(party)) decoder.know(request.head());
+        if (awaitsContinue) responses.sendContinue();
+    }
+
+    /// Makes it the current one.
+    ///
+    /// @param length of its body, or [Door#CHUNKED]
+    private Exchange admit(Request request, long length, Manner asked) {
         String named = routes.partyOf(request);
         if (certificate != null) {
             // A token without a certificate must not use up its party's share.
@@ -211,16 +247,16 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
             if (isFirst) takeConnection();
         }
         if (isFirst) Departure.requireFresh(channel, request.timeLimit());
-        current = new Exchange(request, handler, party, limits.bodyBytes());
-        long length = HttpUtil.getContentLength(head, 0L);
-        current.makeRoom(length);
-        current.passDoor(channel, HttpUtil.isTransferEncodingChunked(head) ? Door.CHUNKED : length, freeNanos());
-        if (isKnown) current.chargeOverhead();
+        var exchange = new Exchange(request, handler, party, limits.bodyBytes());
+        current = exchange;
+        exchange.makeRoom(length);
+        exchange.passDoor(channel, length, freeNanos());
+        if (isKnown) exchange.chargeOverhead();
         else countUncharged();
-        holdsBackTheNext |= current.isCostly();
-        if (current.isCostly()) channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BYTES);
+        holdsBackTheNext |= exchange.isCostly();
+        if (exchange.isCostly()) channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BYTES);
         if (!lacksConnection) manner = asked;
-        if (awaitsContinue) responses.sendContinue();
+        return exchange;
     }
 
     private long freeNanos() {
@@ -247,26 +283,19 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         current = null;
         responses.enqueue(answer, exchange, manner);
         RepeatedRefusal.Offer offer = exchange.request().refusalOnOffer();
-        if (offer != null && manner.equals(Manner.USUAL)) keepRefusal(exchange.request(), offer);
-    }
-
-    private void keepRefusal(Request request, RepeatedRefusal.Offer offer) {
-        byte[] bytes = decoder.latestHead();
-        KnownHead head = bytes == null ? null : KnownHead.of(bytes);
-        refused = head == null ? null : new Refused(head, request, party, offer);
+        if (offer == null) return;
+        refused = new Refused(exchange.request(), party, offer);
         refusedNanos = System.nanoTime();
-        decoder.setShortcut(this::refuseAgain);
     }
 
     /// See [RepeatedRefusal].
-    private boolean refuseAgain(ByteBuf in) {
+    private boolean refuseAgain(KnownHead.Repeat next) {
         Refused last = refused;
-        if (last == null || isLast || isDraining || responses.outstanding() > 0 || !channel.isWritable()) return false;
-        KnownHead.Repeat next = last.head.atStartOf(in);
-        if (next == null || !last.offer.isRefused().test(next.body())) return false;
+        if (last == null || !last.request.head().equals(next.head())) return false;
+        if (isDraining || responses.outstanding() > 0 || !channel.isWritable()) return false;
+        if (!last.offer.isRefused().test(next.body())) return false;
         long unreadNanos = Math.min(freeNanos(), Departure.unreadNanos(channel));
         if (last.party.door().admitsAnother(last.request, next.body().length, unreadNanos)) return false;
-        in.skipBytes(next.bytes());
         last.offer.refusal().send(channel);
         refusedNanos = System.nanoTime();
         deadline.requestEnded(refusedNanos);
@@ -368,10 +397,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     /// The caller's clock runs only while the server owes it nothing.
     private void checkTime() {
         long now = System.nanoTime();
-        if (now - refusedNanos > REFUSAL_KEPT_NANOS) {
-            refused = null;
-            decoder.setShortcut(null);
-        }
+        if (now - refusedNanos > REFUSAL_KEPT_NANOS) refused = null;
         if (responses.isStalled(now)) {
             IoThreads.hangUp(channel);
         } else if (responses.outstanding() == 0 && deadline.hasPassed(now)) {

@@ -2,6 +2,7 @@ package meridian.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -24,6 +26,11 @@ public record Response(int status, String contentType, Map<String, String> heade
     public static final String CSV = "text/csv; charset=utf-8";
 
     private static final JsonMapper MAPPER = JsonMapper.shared();
+
+    /// Where a thread makes its JSON, unless that is longer. It is null while it is in use.
+    private static final ThreadLocal<@Nullable ByteArrayOutputStream> SCRATCH = new ThreadLocal<>();
+
+    private static final int KEPT_BYTES = 64 << 10;
 
     /// What follows the headers.
     public sealed interface Body permits Bytes, Stream {}
@@ -49,14 +56,21 @@ public record Response(int status, String contentType, Map<String, String> heade
 
     /// Runs `writer` now, on the calling thread.
     public static Response json(int status, Consumer<JsonGenerator> writer) {
-        return json(status, 256, writer);
+        return json(status, 0, writer);
     }
 
     /// The same for a body of about this size.
     public static Response json(int status, int expectedBytes, Consumer<JsonGenerator> writer) {
-        var content = new ByteArrayOutputStream(expectedBytes);
+        ByteArrayOutputStream content = expectedBytes > KEPT_BYTES ? null : SCRATCH.get();
+        if (content == null) content = new ByteArrayOutputStream(expectedBytes);
+        else SCRATCH.set(null);
         writeJson(content, writer);
-        return of(status, JSON, content.toByteArray());
+        Response response = of(status, JSON, content.toByteArray());
+        if (Math.max(expectedBytes, content.size()) <= KEPT_BYTES) {
+            content.reset();
+            SCRATCH.set(content);
+        }
+        return response;
     }
 
     public static Response json(int status, JsonNode value) {
@@ -104,7 +118,11 @@ public record Response(int status, String contentType, Map<String, String> heade
         });
     }
 
+    /// @throws IllegalArgumentException if these could end the header, or begin another
     public Response withHeader(String name, String value) {
+        if (HttpHeaderValidationUtil.validateToken(name) >= 0
+                || HttpHeaderValidationUtil.validateValidHeaderValue(value) >= 0)
+            throw new IllegalArgumentException("not a header: " + name);
         var all = new HashMap<>(headers);
         all.put(name, value);
         return new Response(status, contentType, all, body);

@@ -1,20 +1,16 @@
 package meridian.server.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.DuplexChannel;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -35,6 +31,11 @@ final class ResponseWriter {
     private static final System.Logger LOG = System.getLogger(ResponseWriter.class.getName());
     private static final int LINGER_SECONDS = 2;
 
+    private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
+
+    /// A longer body is not copied behind its head.
+    private static final int JOINED_BYTES = 16 << 10;
+
     /// How a request wants to be answered.
     ///
     /// @param isOld whether it is of HTTP/1.0, which has no chunks
@@ -47,6 +48,10 @@ final class ResponseWriter {
                     HttpUtil.isKeepAlive(head),
                     head.method().equals(HttpMethod.HEAD),
                     head.protocolVersion().equals(HttpVersion.HTTP_1_0));
+        }
+
+        boolean hasChunks() {
+            return !isOld && !headOnly;
         }
 
         Manner last() {
@@ -152,13 +157,13 @@ final class ResponseWriter {
             if (response == null) break;
             unanswered.remove();
             switch (response.body()) {
-                case Response.Bytes _ -> sendLast(next, whole(response, next.manner));
+                case Response.Bytes body -> sendWhole(next, response, body.content());
                 case Response.Stream body -> startStream(next, response, body);
             }
         }
         if (owesContinue && unanswered.isEmpty() && !streaming) {
             owesContinue = false;
-            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE));
         }
         flush();
     }
@@ -176,30 +181,35 @@ final class ResponseWriter {
         }
     }
 
-    /// Of a response that has all its bytes.
-    static HttpResponse whole(Response response, Manner manner) {
-        byte[] content = ((Response.Bytes) response.body()).content();
-        var message = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1,
-                HttpResponseStatus.valueOf(response.status()),
-                manner.headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(content));
-        message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
-        return withHeaders(message, response, manner);
+    private void sendWhole(Slot slot, Response response, byte[] content) {
+        byte[] head = ResponseHead.of(response, slot.manner, content.length);
+        if (slot.manner.headOnly) {
+            sendLast(slot, Unpooled.wrappedBuffer(head));
+        } else if (content.length <= JOINED_BYTES) {
+            ByteBuf both = channel.alloc().ioBuffer(head.length + content.length);
+            sendLast(slot, both.writeBytes(head).writeBytes(content));
+        } else {
+            channel.write(Unpooled.wrappedBuffer(head));
+            sendLast(slot, Unpooled.wrappedBuffer(content));
+        }
     }
 
     /// Without chunks, the end of the connection marks the end of the body, and only a reset says that it is not
     /// whole. So the socket is set to reset until the last byte is written, which outlasts even a kill.
     private void startStream(Slot slot, Response response, Response.Stream body) {
         streaming = true;
-        var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
         if (slot.manner.isOld) slot.manner = slot.manner.last();
-        else if (!slot.manner.headOnly) HttpUtil.setTransferEncodingChunked(head, true);
+        Manner manner = slot.manner;
         boolean isWanted = !slot.manner.headOnly && channel.isActive();
         slot.isEndedByClosing = isWanted && slot.manner.isOld;
         if (slot.isEndedByClosing) resetAtTheEnd(true);
         var out = new ChunkedOutput(channel, idle, isWanted);
-        if (slot.isEndedByClosing) out.hold(withHeaders(head, response, slot.manner));
-        else channel.write(withHeaders(head, response, slot.manner));
+        if (slot.isEndedByClosing) {
+            out.sendUnframed(length -> ResponseHead.of(response, manner, length));
+        } else {
+            long length = manner.hasChunks() ? ResponseHead.CHUNKED : ResponseHead.UNTOLD;
+            channel.write(Unpooled.wrappedBuffer(ResponseHead.of(response, manner, length)));
+        }
         PartyThreads.SPARE.execute(() -> runStream(slot, body, out, isWanted));
     }
 
@@ -221,7 +231,7 @@ final class ResponseWriter {
     private void endStream(Slot slot, boolean isCut) {
         // The pipeline's first context closes the socket itself, where TLS would first wait to say goodbye.
         if (isCut && channel.isActive()) channel.pipeline().firstContext().close();
-        sendLast(slot, LastHttpContent.EMPTY_LAST_CONTENT);
+        sendLast(slot, slot.manner.hasChunks() ? ChunkedOutput.lastChunk() : Unpooled.EMPTY_BUFFER);
         streaming = false;
         sendReady();
     }
@@ -230,7 +240,7 @@ final class ResponseWriter {
         if (channel.isActive()) channel.config().setOption(ChannelOption.SO_LINGER, resets ? 0 : -1);
     }
 
-    private void sendLast(Slot slot, Object message) {
+    private void sendLast(Slot slot, ByteBuf message) {
         if (unsent++ == 0) progressNanos = System.nanoTime();
         channel.write(message).addListener(written -> {
             unsent--;
@@ -252,18 +262,6 @@ final class ResponseWriter {
         }
         ((DuplexChannel) channel).shutdownOutput();
         channel.eventLoop().schedule(() -> IoThreads.hangUp(channel), LINGER_SECONDS, TimeUnit.SECONDS);
-    }
-
-    private static HttpResponse withHeaders(HttpResponse message, Response response, Manner manner) {
-        message.headers()
-                .set(HttpHeaderNames.DATE, HttpDate.now())
-                .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-                .set("x-content-type-options", "nosniff");
-        response.headers().forEach(message.headers()::set);
-        if (!manner.keepAlive) message.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-        else if (manner.isOld) message.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
-        return message;
     }
 
     private static Response explain(Throwable failure) {

@@ -107,13 +107,12 @@ public final class Routes {
         String[] segments = request.path().split("/", -1);
         var allowed = new ArrayList<String>(0);
         for (Route route : routes) {
-            Map<String, String> parameters = match(route.segments, segments);
-            if (parameters == null) continue;
+            if (!matches(route.segments, segments)) continue;
             if (!route.method.equals(method)) {
                 allowed.add(route.method.equals("GET") ? "GET, HEAD" : route.method);
                 continue;
             }
-            request.setRoute(route.pattern, parameters);
+            request.setRoute(route.pattern, parametersIn(route.segments, segments));
             return route.guard.admit(request);
         }
         if (allowed.isEmpty()) throw new HttpError(404, "no_such_path", "nothing is served at this path");
@@ -124,15 +123,18 @@ public final class Routes {
                 Map.of("allow", String.join(", ", allowed)));
     }
 
-    private static @Nullable Map<String, String> match(String[] pattern, String[] path) {
-        if (pattern.length != path.length) return null;
+    private static boolean matches(String[] pattern, String[] path) {
+        if (pattern.length != path.length) return false;
+        for (int i = pattern.length - 1; i >= 0; i--) {
+            if (!pattern[i].equals(path[i]) && !pattern[i].startsWith("{")) return false;
+        }
+        return true;
+    }
+
+    private static Map<String, String> parametersIn(String[] pattern, String[] path) {
         Map<String, String> parameters = new HashMap<>();
         for (int i = 0; i < pattern.length; i++) {
-            if (pattern[i].startsWith("{")) {
-                parameters.put(pattern[i].substring(1, pattern[i].length() - 1), path[i]);
-            } else if (!pattern[i].equals(path[i])) {
-                return null;
-            }
+            if (pattern[i].startsWith("{")) parameters.put(pattern[i].substring(1, pattern[i].length() - 1), path[i]);
         }
         return parameters;
     }

@@ -282,7 +282,7 @@ class DoorTest {
         Wire wire = connect();
         for (int length : List.of(10, 10, 1, 99, 2000, 10))
             assertEquals(shed, wire.call(request(line, "greedy", length)));
-        assertEquals(2, handled.get());
+        assertEquals(1, handled.get());
 
         String inBody = request(line, "greedy", 3);
         wire.send(request(line, "greedy", 5) + head(line, "greedy", 5) + "reply" + request(line, "greedy", 7)
