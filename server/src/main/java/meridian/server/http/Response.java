@@ -118,6 +118,8 @@ public record Response(int status, String contentType, Map<String, String> heade
         });
     }
 
+    /// A copy with one more header.
+    ///
     /// @throws IllegalArgumentException if these could end the header, or begin another
     public Response withHeader(String name, String value) {
         if (HttpHeaderValidationUtil.validateToken(name) >= 0
