@@ -27,6 +27,12 @@ public final class OfferedNames {
             this.number = number;
             this.naming = naming;
         }
+
+        /// An object's own costs a call into the JVM when it is first asked for.
+        @Override
+        public int hashCode() {
+            return Long.hashCode(number);
+        }
     }
 
     private final SequencedSet<Entry> unnamed = new LinkedHashSet<>();
@@ -47,8 +53,20 @@ public final class OfferedNames {
 
     public synchronized void close(Entry entry) {
         unnamed.remove(entry);
-        for (UUID name : entry.names)
-            byName.computeIfPresent(name, (_, all) -> all.remove(entry) && all.isEmpty() ? null : all);
+        for (UUID name : entry.names) byName.computeIfPresent(name, (_, all) -> without(all, entry));
+    }
+
+    /// Nearly every name has one entry, which takes a set of one small object.
+    private static Set<Entry> joined(Set<Entry> all, Set<Entry> more) {
+        Set<Entry> joined = all instanceof LinkedHashSet ? all : new LinkedHashSet<>(all);
+        joined.addAll(more);
+        return joined;
+    }
+
+    private static @Nullable Set<Entry> without(Set<Entry> all, Entry gone) {
+        if (all.size() == 1) return all.contains(gone) ? null : all;
+        all.remove(gone);
+        return all;
     }
 
     /// Whether a payment with another id and one of these names was offered first.
@@ -58,8 +76,8 @@ public final class OfferedNames {
         while (!unnamed.isEmpty()) {
             Entry each = unnamed.removeFirst();
             each.names = each.naming.get();
-            for (UUID name : each.names)
-                byName.computeIfAbsent(name, _ -> new LinkedHashSet<>(2)).add(each);
+            Set<Entry> alone = Set.of(each);
+            for (UUID name : each.names) byName.merge(name, alone, OfferedNames::joined);
         }
         for (UUID name : names) {
             for (Entry other : byName.getOrDefault(name, Set.of())) {

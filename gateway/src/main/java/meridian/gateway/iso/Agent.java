@@ -49,7 +49,11 @@ public record Agent(String bic, String system, String memberId, String otherSche
 
     /// Whether it has no identifier.
     public boolean isEmpty() {
-        return bic.isEmpty() && members().stream().allMatch(this::addsNothingBy);
+        if (!bic.isEmpty()) return false;
+        for (Member each : members()) {
+            if (!addsNothingBy(each)) return false;
+        }
+        return true;
     }
 
     /// Its identifiers other than the BIC.

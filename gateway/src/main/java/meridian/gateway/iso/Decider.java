@@ -147,10 +147,15 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
 
     /// Its own first, and then every other under which this bank may have settled it.
     public List<UUID> idsOf(Instruction sent) {
-        List<UUID> all = ownIdsOf(sent);
-        var kinship = new Kinship(sent, payers);
-        addIds(all, kinship.inIndex());
-        addIds(all, kinship.underOtherUetrs());
+        return idsOf(sent, new Kinship(sent, payers));
+    }
+
+    public List<UUID> idsOf(Instruction sent, Kinship its) {
+        List<Kin> inIndex = its.inIndex();
+        var all = new ArrayList<UUID>(inIndex.size() + 2);
+        all.addAll(ownIdsOf(sent));
+        addIds(all, inIndex);
+        addIds(all, its.underOtherUetrs());
         addIds(all, earlier.kinInIndex(sent));
         return all;
     }
@@ -160,11 +165,6 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
         for (Kin each : kin) {
             if (SealNames.isOfAName(each.id()) || !all.contains(each.id())) all.add(each.id());
         }
-    }
-
-    /// Those that paying it uses beside its id.
-    public List<UUID> idsLeftBy(Instruction sent) {
-        return new Kinship(sent, payers).idsLeft();
     }
 
     /// What goes to the ledger once for its whole crowd: see [Crowds].

@@ -19,28 +19,39 @@ public sealed interface Decision {
         /// What its [Seal] binds.
         Hash content();
 
-        Operation operation(Seal seal, Payers payers);
+        Instruction sent();
+
+        /// @param names those of [#sent]
+        Operation operation(Seal seal, NamesLeft names);
+
+        default Operation operation(Seal seal, Payers payers) {
+            return operation(seal, new Kinship(sent(), payers).namesLeft());
+        }
     }
 
     /// A transfer for which the payee's bank is not asked.
     record Pay(UUID id, Hash content, Instruction instruction) implements Write {
-        private Reference reference(Seal seal, Payers payers, boolean isAccepted, boolean isBankTransfer) {
+        @Override
+        public Instruction sent() {
+            return instruction;
+        }
+
+        private Reference reference(Seal seal, NamesLeft left, boolean isAccepted, boolean isBankTransfer) {
             Variants variants = instruction.variants();
-            Seal.Names names =
-                    MeaningCheck.addedTo(new Kinship(instruction, payers).names(), variants.meanings(), seal);
+            Seal.Names names = MeaningCheck.addedTo(left.paid(), variants.meanings(), seal);
             return IdentifierCheck.addedTo(
                     seal.paying(variants.version(), isAccepted, names), id, instruction.identity(), isBankTransfer);
         }
 
         @Override
-        public Operation operation(Seal seal, Payers payers) {
+        public Operation operation(Seal seal, NamesLeft names) {
             return new Operation.Transfer(
                     id,
                     requireNonNull(instruction.from()),
                     requireNonNull(instruction.to()),
                     instruction.amount(),
                     instruction.deadlineMs(),
-                    reference(seal, payers, false, false),
+                    reference(seal, names, false, false),
                     false);
         }
     }
@@ -82,7 +93,12 @@ public sealed interface Decision {
         }
 
         @Override
-        public Operation operation(Seal seal, Payers payers) {
+        public Instruction sent() {
+            return pay.instruction;
+        }
+
+        @Override
+        public Operation operation(Seal seal, NamesLeft names) {
             Instruction sent = pay.instruction;
             return new Operation.Transfer(
                     pay.id,
@@ -90,7 +106,7 @@ public sealed interface Decision {
                     to,
                     sent.amount(),
                     payByMs,
-                    pay.reference(seal, payers, true, isBankTransfer),
+                    pay.reference(seal, names, true, isBankTransfer),
                     false,
                     check);
         }
@@ -98,8 +114,6 @@ public sealed interface Decision {
 
     /// It cancels the id, and takes the transaction's names as a transfer does.
     sealed interface Rejection extends Write {
-        Instruction sent();
-
         String reason();
 
         @Override
@@ -116,8 +130,8 @@ public sealed interface Decision {
         }
 
         @Override
-        public Operation operation(Seal seal, Payers payers) {
-            return new Operation.Cancel(id, seal.refused(code, new Kinship(sent, payers).namesEnded()));
+        public Operation operation(Seal seal, NamesLeft names) {
+            return new Operation.Cancel(id, seal.refused(code, names.ended()));
         }
     }
 
@@ -133,10 +147,9 @@ public sealed interface Decision {
         }
 
         @Override
-        public Operation operation(Seal seal, Payers payers) {
+        public Operation operation(Seal seal, NamesLeft names) {
             Reference head = seal.rejecting(why);
-            return new Operation.Cancel(
-                    id, takesNames() ? Seal.ending(head, new Kinship(sent, payers).namesEnded()) : head);
+            return new Operation.Cancel(id, takesNames() ? Seal.ending(head, names.ended()) : head);
         }
     }
 
@@ -156,7 +169,8 @@ public sealed interface Decision {
         }
 
         public Operation operation(Payers payers) {
-            Reference seal = Seal.ending(Stored.closing(id()), new Kinship(sent, payers).namesEnded());
+            Reference seal = Seal.ending(
+                    Stored.closing(id()), new Kinship(sent, payers).namesLeft().ended());
             return new Operation.Cancel(
                     isFurther ? BookkeepingIds.ofClosing(id(), seal) : BookkeepingIds.ofClosing(id()), seal);
         }

@@ -31,7 +31,13 @@ public final class FinalAnswers {
             @Nullable AccountId to,
             int payee,
             @Nullable Obstacle obstacle,
-            String message) {}
+            String message) {
+        /// Three of them tell nearly all apart, and need no further object to be read.
+        @Override
+        public int hashCode() {
+            return 31 * (31 * id.hashCode() + content.hashCode()) + message.hashCode();
+        }
+    }
 
     private final SequencedMap<Key, Settlement> payments = new LinkedHashMap<>();
 

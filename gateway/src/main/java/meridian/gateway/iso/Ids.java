@@ -2,10 +2,10 @@ package meridian.gateway.iso;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.wire.Writer;
@@ -24,7 +24,14 @@ public final class Ids {
 
     /// The id of a transaction that has a `TxId` and no UETR.
     static UUID ofTransaction(String agent, String transactionId, String day) {
-        return derived(begin(OF_TRANSACTION).text(agent).text(transactionId).text(day));
+        return ofTransaction(transactionId).apply(agent, day);
+    }
+
+    /// The same for any agent and day.
+    static BiFunction<String, String, UUID> ofTransaction(String transactionId) {
+        byte[] id = transactionId.getBytes(UTF_8);
+        return (agent, day) ->
+                derived(begin(OF_TRANSACTION).text(agent).bytes(id).text(day));
     }
 
     /// The id of one that has neither and, up to release 3.0.0, of any that has no UETR.
@@ -36,12 +43,14 @@ public final class Ids {
         return derived(out.u32(place));
     }
 
-    /// Gives the name that a transaction has by its message.
-    static UUID ofMessageName(String messageId, String instructionId, String endToEndId, String day) {
-        return derived(begin(OF_MESSAGE)
-                .text(messageId)
+    /// Gives the name that a transaction has by its message, for any `InstrId` and day.
+    static BiFunction<String, String, UUID> ofMessageName(String messageId, String endToEndId) {
+        byte[] message = messageId.getBytes(UTF_8);
+        byte[] endToEnd = endToEndId.getBytes(UTF_8);
+        return (instructionId, day) -> derived(begin(OF_MESSAGE)
+                .bytes(message)
                 .text(instructionId)
-                .text(endToEndId)
+                .bytes(endToEnd)
                 .text(day));
     }
 
@@ -50,9 +59,7 @@ public final class Ids {
     }
 
     private static UUID derived(Writer whole) {
-        MessageDigest digest = Sha256.digest();
-        whole.addTo(digest);
-        return derived(Sha256.finish(digest));
+        return derived(Sha256.of(whole));
     }
 
     /// Under which a transaction is rejected that only announces a cover.

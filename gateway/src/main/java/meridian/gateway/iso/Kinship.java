@@ -49,6 +49,15 @@ public final class Kinship {
     private final Payers payers;
     private final Naming own;
     private final String day;
+    private final boolean isDated;
+    private final boolean isStampedOnAnotherDay;
+
+    /// Null unless it has a `TxId` too.
+    private final @Nullable AgentKind agentKind;
+
+    // Each is worked out when it is first needed, so one of these serves one thread.
+    private @Nullable NameStem ofTxId;
+    private @Nullable NameStem ofMessage;
 
     public Kinship(Instruction sent, Payers payers) {
         this.sent = sent;
@@ -56,29 +65,13 @@ public final class Kinship {
         identity = sent.identity();
         own = Naming.of(identity);
         day = identity.dayOfNames();
+        isDated = identity.isDated();
+        isStampedOnAnotherDay = identity.isStampedOnAnotherDay();
+        agentKind = own.hasTxId ? identity.agentKind(payers.genesis().roster()) : null;
     }
 
-    /// What its transfer's seal is to carry.
-    Seal.Names names() {
-        List<Long> all = left();
-        return new Seal.Names(all.subList(0, Math.min(all.size(), SealNames.MOST)), own == Naming.BOTH);
-    }
-
-    /// What its rejection's seal is to carry. There is at least one, by which a reader knows that they are all there.
-    List<Long> namesEnded() {
-        List<Long> all = names().all();
-        return (all.isEmpty() ? List.of(Seal.shortName(identity.tidyId())) : all)
-                .stream()
-                        .map(name -> SealNames.ended(idOf(name)).getLeastSignificantBits())
-                        .toList();
-    }
-
-    /// The ids that paying it uses, beside its own.
-    List<UUID> idsLeft() {
-        var all = new ArrayList<UUID>();
-        for (long name : left()) all.add(idOf(name));
-        claimOfItsCrowd().ifPresent(claim -> all.add(claim.id()));
-        return all;
+    public NamesLeft namesLeft() {
+        return new NamesLeft(sent, left(), own == Naming.BOTH, claimOfItsCrowd().orElse(null));
     }
 
     /// Goes with the transfers of a crowd, and takes their message's name for that crowd alone.
@@ -128,7 +121,7 @@ public final class Kinship {
                 declined.reference().isLongSeal() && !Seal.carries(declined.reference(), name);
             case Operation.Cancel cancel ->
                 SealNames.areTakenBy(cancel.reference())
-                        && !Seal.carries(cancel.reference(), namesEnded().getFirst());
+                        && !Seal.carries(cancel.reference(), namesLeft().ended().getFirst());
             default -> false;
         };
     }
@@ -149,20 +142,21 @@ public final class Kinship {
     }
 
     public NameStem byTxId() {
-        String transactionId = identity.transactionId();
-        return new NameStem(
-                (agent, on) -> Ids.ofTransaction(agent, transactionId, on),
-                identity.agentNames(payers.genesis().roster()),
-                Identity.BLANK_AGENTS);
+        if (ofTxId == null)
+            ofTxId = new NameStem(
+                    Ids.ofTransaction(identity.transactionId()),
+                    identity.agentNames(payers.genesis().roster()),
+                    Identity.BLANK_AGENTS);
+        return ofTxId;
     }
 
     public NameStem byMessage() {
-        String messageId = identity.messageId();
-        String endToEndId = identity.endToEndId();
-        return new NameStem(
-                (instructionId, on) -> Ids.ofMessageName(messageId, instructionId, endToEndId, on),
-                List.of(identity.instructionId()),
-                NO_INSTRUCTION_ID);
+        if (ofMessage == null)
+            ofMessage = new NameStem(
+                    Ids.ofMessageName(identity.messageId(), identity.endToEndId()),
+                    List.of(identity.instructionId()),
+                    NO_INSTRUCTION_ID);
+        return ofMessage;
     }
 
     private UUID idOf(long name) {
@@ -188,8 +182,8 @@ public final class Kinship {
     private void addLooseDay(List<Long> all, @Nullable NameStem stem) {
         if (stem == null || day.isEmpty()) return;
         if (identity.isFlagged()) all.add(ownName(stem, FLAGGED));
-        if (!identity.isDated()) all.add(ownName(stem, UNDATED));
-        if (!identity.isStampedOnAnotherDay()) return;
+        if (!isDated) all.add(ownName(stem, UNDATED));
+        if (!isStampedOnAnotherDay) return;
         // A gateway of 5.0.0 takes a hidden date for none, and knows no such mark. It does look for a blank.
         String mark = identity.hiddenDate().isEmpty() ? STAMPED : stem.blanks().getFirst();
         all.add(stem.name(mark, identity.dayOfStamp()) + own.ordinal());
@@ -202,12 +196,12 @@ public final class Kinship {
     @SuppressWarnings("NonApiType") // It makes room at once.
     private void addByName(ArrayList<Kin> all, List<String> days, List<Mark> marks) {
         NameStem byMessage = byMessage();
-        List<Sought> ofMessage = sought(byMessage, List.of(), days, marks);
-        List<Sought> ofTxId = own.hasTxId ? sought(byTxId(), debtorAtAgents(false), days, marks) : ofMessage;
-        all.ensureCapacity(NAMINGS.size() / (own.hasUetr ? 2 : 1) * ofTxId.size() + days.size() + 1);
+        List<Sought> underMessage = sought(byMessage, List.of(), days, marks);
+        List<Sought> underTxId = own.hasTxId ? sought(byTxId(), debtorAtAgents(false), days, marks) : underMessage;
+        all.ensureCapacity(NAMINGS.size() / (own.hasUetr ? 2 : 1) * underTxId.size() + days.size() + 1);
         for (Naming other : NAMINGS) {
             if (own.hasUetr && other.hasUetr) continue;
-            for (Sought each : other.hasTxId ? ofTxId : ofMessage)
+            for (Sought each : other.hasTxId ? underTxId : underMessage)
                 all.add(new Kin(idOf(each.name + other.ordinal()), each.isExact && other == own));
         }
         if (identity.isReturn()) return;
@@ -230,10 +224,10 @@ public final class Kinship {
         LocalDate date = Identity.parsed(day);
         if (!date.isAfter(AgentEntry.EARLIEST)) return all;
         LocalDate last = payers.view().lastDay();
-        if (identity.isDated()) {
+        if (isDated) {
             addUnlessAfter(all, UNDATED, date.minusDays(1), last);
             addUnlessAfter(all, UNDATED, date.plusDays(1), last);
-            if (identity.isStampedOnAnotherDay()) addAroundStamp(all, UNDATED, date);
+            if (isStampedOnAnotherDay) addAroundStamp(all, UNDATED, date);
         } else {
             addAroundStamp(all, STAMPED, LocalDate.MIN);
         }
@@ -259,11 +253,10 @@ public final class Kinship {
     /// other kind.
     private List<String> debtorAtAgents(boolean ofItsKind) {
         AccountId from = sent.from();
-        AgentKind its = identity.agentKind(payers.genesis().roster());
-        if (from == null || its == null || identity.isReturn()) return List.of();
+        if (from == null || agentKind == null || identity.isReturn()) return List.of();
         var all = new ArrayList<String>(AGENT_KINDS.size());
         for (AgentKind kind : AGENT_KINDS) {
-            if ((kind == its) == ofItsKind) all.add("\n\n" + kind.ordinal() + " " + from.number());
+            if ((kind == agentKind) == ofItsKind) all.add("\n\n" + kind.ordinal() + " " + from.number());
         }
         return all;
     }

@@ -152,7 +152,8 @@ public final class LedgerCalls {
             all = all.thenCompose(used -> look.apply(some)
                     .thenApplyAsync(
                             positions -> {
-                                positions.stream().forEach(position -> used.add(some.get(position)));
+                                for (int at = positions.nextSetBit(0); at >= 0; at = positions.nextSetBit(at + 1))
+                                    used.add(some.get(at));
                                 return used;
                             },
                             executor));

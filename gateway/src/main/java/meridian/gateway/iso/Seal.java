@@ -69,7 +69,7 @@ public record Seal(Reference reference, String salt, int mask, long checkKey) {
         return tagged(REJECTION, reason.number());
     }
 
-    /// A cancel's 32 bytes, lengthened by what it [takes][Kinship#namesEnded].
+    /// A cancel's 32 bytes, lengthened by what it [takes][NamesLeft#ended].
     static Reference ending(Reference head, List<Long> names) {
         var bytes =
                 ByteBuffer.wrap(lengthened(head, names.subList(1, names.size())).bytes());

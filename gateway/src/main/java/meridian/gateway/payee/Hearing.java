@@ -53,10 +53,11 @@ final class Hearing {
     /// A group's status that is given again, as in a report on each offer of a bulk, is heard and answered once.
     Hearing(List<SystemVerdict> said) {
         this.said = said;
-        hasTransactions = said.stream().anyMatch(each -> !each.isOfGroup());
+        boolean hasAny = false;
         var creditors = new HashMap<String, Optional<Customer>>();
         var groups = new HashSet<SystemVerdict>();
         for (SystemVerdict each : said) {
+            hasAny |= !each.isOfGroup();
             boolean isRepeated = each.isOfGroup() && each.fault().isEmpty() && !groups.add(each.lessItsReason());
             answers.add(isRepeated ? List.of() : null);
             if (each.stance() == Stance.YES) acceptedRefs.add(each.ref());
@@ -69,6 +70,7 @@ final class Hearing {
             if (each.objects() && each.isOfGroup()) objectedMessages.add(SystemVerdict.nameIn(each.messageId()));
             else if (each.objects()) objectedRefs.add(each.ref());
         }
+        hasTransactions = hasAny;
     }
 
     /// Those under which the store may know an offer that an open status means.
@@ -103,7 +105,10 @@ final class Hearing {
                 if (said.get(i).isOfGroup() == isGroup) answers.set(i, hear(sitting, said.get(i)));
             }
         }
-        return open.stream().anyMatch(this::isOpen);
+        for (int i : open) {
+            if (isOpen(i)) return true;
+        }
+        return false;
     }
 
     List<Pacs002.Entry> answers() {

@@ -176,9 +176,9 @@ final class OfferShard implements Shard.Worker<OfferTask> {
         forHub.clear();
         if (!toLookUp.isEmpty()) {
             List<OfferTerms> offers = drain(toLookUp);
-            credits.fatesOf(
-                    offers.stream().map(OfferTerms::id).toList(),
-                    (fates, _) -> shard.send(new OfferTask.Looked(offers, fates)));
+            var ids = new ArrayList<UUID>(offers.size());
+            for (OfferTerms offer : offers) ids.add(offer.id());
+            credits.fatesOf(ids, (fates, _) -> shard.send(new OfferTask.Looked(offers, fates)));
         }
     }
 

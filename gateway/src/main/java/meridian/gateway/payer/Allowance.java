@@ -10,9 +10,8 @@ public record Allowance(Budget.Share share) {
     /// Gives what frees the room for a request with these transactions again, or nothing if there is none. Each is kept
     /// as text, in a letter and as objects. Any thread may call both.
     public Optional<Runnable> tryHold(List<byte[]> cuttings) {
-        long bytes = cuttings.stream()
-                .mapToLong(each -> 3L * each.length + 2 * Room.OVERHEAD_BYTES)
-                .sum();
+        long bytes = 0;
+        for (byte[] each : cuttings) bytes += 3L * each.length + 2 * Room.OVERHEAD_BYTES;
         Budget.Claim claim = share.newClaim();
         return claim.tryGrow(bytes) ? Optional.of(claim::release) : Optional.empty();
     }

@@ -2,6 +2,7 @@ package meridian.gateway.payer;
 
 import java.time.Duration;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -9,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import meridian.client.Await;
 import meridian.client.Turn;
 import meridian.client.core.Gateway;
@@ -124,12 +124,12 @@ public final class BankPayer {
             OfferParts parts, List<Payment> payments, List<byte[]> cuttings, boolean mayWait, Caller caller) {
         boolean isShownFirst = Kind.of(payments.getFirst().message().version()) == Kind.PAYMENT;
         Roster known = gateway.roster();
-        List<PaymentPlan.Text> texts = IntStream.range(0, payments.size())
-                .mapToObj(i -> textOf(payments.get(i), cuttings.get(i), isShownFirst, mayWait, known))
-                .toList();
-        List<Instruction> instructions = payments.stream()
-                .map(each -> each.instructionAt(gateway.bank()))
-                .toList();
+        var texts = new ArrayList<PaymentPlan.Text>(payments.size());
+        var instructions = new ArrayList<Instruction>(payments.size());
+        for (int i = 0; i < payments.size(); i++) {
+            texts.add(textOf(payments.get(i), cuttings.get(i), isShownFirst, mayWait, known));
+            instructions.add(payments.get(i).instructionAt(gateway.bank()));
+        }
         PayCall call = new Dispatch(
                         new PayWay.ByOffer(parts, isShownFirst, mayWait), instructions, texts, Rejecting.ALL, caller)
                 .begin();

@@ -52,6 +52,8 @@ final class Groundwork {
         }
     }
 
+    private static final List<Step> STEPS = List.of(Step.values());
+
     private final Request request;
     private final Supplier<LedgerCalls> calls;
     private final Executor executor;
@@ -101,7 +103,7 @@ final class Groundwork {
     }
 
     private static Step after(Step step) {
-        return Step.values()[step.ordinal() + 1];
+        return STEPS.get(step.ordinal() + 1);
     }
 
     /// Null if the step needs none.

@@ -54,6 +54,12 @@ final class PayerShard implements Shard.Worker<Runnable> {
             @Nullable Obstacle obstacle,
             Await await,
             @Nullable Spender spender) {
+        /// These two tell nearly all apart.
+        @Override
+        public int hashCode() {
+            return 31 * id.hashCode() + content.hashCode();
+        }
+
         static Sameness of(PaymentPlan plan, PayTerms terms) {
             Instruction sent = plan.sent();
             return new Sameness(
@@ -135,13 +141,13 @@ final class PayerShard implements Shard.Worker<Runnable> {
             begun.add(payment);
         }
         if (terms.way() instanceof PayWay.ByOffer way && !begun.isEmpty()) {
-            List<byte[]> texts = begun.stream()
-                    .map(each -> requireNonNull(each.plan.text()).xml())
-                    .toList();
+            var texts = new ArrayList<byte[]>(begun.size());
+            for (OpenPayment each : begun)
+                texts.add(requireNonNull(each.plan.text()).xml());
             cohort.release = way.parts().allowance().tryHold(texts).orElse(null);
             if (begun.size() > 1) begun = firstOfEachId(begun);
         }
-        begun.forEach(each -> start(each, GO_ON));
+        for (OpenPayment each : begun) start(each, GO_ON);
     }
 
     /// The others follow them, so that of two with one id the earlier is offered.

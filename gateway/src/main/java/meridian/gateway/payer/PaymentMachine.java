@@ -170,7 +170,9 @@ final class PaymentMachine {
     /// What must go to the ledger with its operation, or null.
     @Nullable
     Operation claim() {
-        return isResent || (decision instanceof Decision.Reject reject && !reject.takesNames()) ? null : plan.claim();
+        return isResent || (decision instanceof Decision.Reject reject && !reject.takesNames())
+                ? null
+                : plan.names().claim();
     }
 
     /// Call it once it has ended.
@@ -197,7 +199,8 @@ final class PaymentMachine {
     /// in its file. So only such a file asks the writer first.
     private PaymentState glanceUnasked() {
         var ids = new ArrayList<UUID>(2);
-        if (plan.claim() != null) ids.add(plan.claim().id());
+        Operation claim = plan.names().claim();
+        if (claim != null) ids.add(claim.id());
         for (UUID id : plan.ids()) {
             if (plan.ids().size() > 1 && !SealNames.isOfAName(id)) ids.add(id);
         }
@@ -226,7 +229,7 @@ final class PaymentMachine {
     private boolean isPlainResend(Set<UUID> used) {
         if (!used.contains(plan.ids().getFirst())) return false;
         List<UUID> others = plan.ids().stream().skip(1).filter(used::contains).toList();
-        return others.isEmpty() || terms.decider().idsLeftBy(sent).containsAll(others);
+        return others.isEmpty() || plan.names().ids().containsAll(others);
     }
 
     private PaymentState searched(List<UUID> keys, Map<UUID, UUID> found) {
@@ -368,10 +371,7 @@ final class PaymentMachine {
 
     private PaymentState ask(Decision.Pay pay) {
         offered = terms.keys().seal(pay.content());
-        if (onOffer == null)
-            onOffer = terms.gateway()
-                    .offered()
-                    .open(pay.id(), () -> terms.decider().idsLeftBy(sent));
+        if (onOffer == null) onOffer = terms.gateway().offered().open(pay.id(), plan.names()::ids);
         return new Asking(pay, offered, deadlineMs);
     }
 
@@ -412,7 +412,7 @@ final class PaymentMachine {
 
     private SealedWrite sealed(Decision.Write write) {
         Seal seal = requireNonNullElseGet(offered, () -> terms.keys().seal(write.content()));
-        return SealedWrite.of(write, seal, terms.decider(), plan.ids(), stored.keySet());
+        return SealedWrite.of(write, seal, plan.names(), plan.ids(), stored.keySet());
     }
 
     private PaymentState answered(SealedWrite write, Answer answer) {

@@ -8,9 +8,10 @@ import java.util.UUID;
 import meridian.gateway.iso.Decider;
 import meridian.gateway.iso.Decision;
 import meridian.gateway.iso.Instruction;
+import meridian.gateway.iso.Kinship;
+import meridian.gateway.iso.NamesLeft;
 import meridian.gateway.record.PaymentLog;
 import meridian.gateway.record.TextFields;
-import meridian.protocol.operation.Operation;
 import org.jspecify.annotations.Nullable;
 
 /// All that can be worked out of one transaction before the ledger is asked. The caller's thread does that.
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 /// @param decision for the case that none of its ids is used
 /// @param ids see [Decider#idsOf]
 /// @param earlierKeys see [Decider#earlierKeysOf]
-/// @param claim see [Decider#claimOfCrowd]
 /// @param write of that decision, if it is paid unasked. A whole file is on one shard, which other banks share
 /// @param text null unless it is paid by offer
 record PaymentPlan(
@@ -26,7 +26,7 @@ record PaymentPlan(
         Decision decision,
         List<UUID> ids,
         List<UUID> earlierKeys,
-        @Nullable Operation claim,
+        NamesLeft names,
         @Nullable SealedWrite write,
         @Nullable Text text) {
     /// What its payee is to get.
@@ -44,17 +44,12 @@ record PaymentPlan(
     static PaymentPlan of(Instruction sent, @Nullable Text text, PayTerms terms) {
         Decider decider = terms.decider();
         Decision decision = decider.decide(sent);
-        List<UUID> ids = decider.idsOf(sent);
+        var kinship = new Kinship(sent, decider.payers());
+        List<UUID> ids = decider.idsOf(sent, kinship);
+        NamesLeft names = kinship.namesLeft();
         SealedWrite write = terms.isUnasked() && decision instanceof Decision.Write unasked
-                ? SealedWrite.of(unasked, terms.keys().seal(unasked.content()), decider, ids, Set.of())
+                ? SealedWrite.of(unasked, terms.keys().seal(unasked.content()), names, ids, Set.of())
                 : null;
-        return new PaymentPlan(
-                sent,
-                decision,
-                ids,
-                decider.earlierKeysOf(sent),
-                decider.claimOfCrowd(sent).orElse(null),
-                write,
-                text);
+        return new PaymentPlan(sent, decision, ids, decider.earlierKeysOf(sent), names, write, text);
     }
 }

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.UUID;
 import meridian.gateway.iso.Decider;
 import meridian.gateway.iso.Decision;
+import meridian.gateway.iso.NamesLeft;
 import meridian.gateway.iso.Seal;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.SealNames;
@@ -16,8 +17,8 @@ import meridian.protocol.operation.SealNames;
 /// @param rivals its other ids that were found unused, since a copy may take one before it is signed
 record SealedWrite(Operation operation, String salt, List<UUID> rivals) {
     /// @param weighed the used ids that the decision has taken into account
-    static SealedWrite of(Decision.Write write, Seal seal, Decider decider, List<UUID> ids, Set<UUID> weighed) {
-        return new SealedWrite(write.operation(seal, decider.payers()), seal.salt(), rivalsOf(write, ids, weighed));
+    static SealedWrite of(Decision.Write write, Seal seal, NamesLeft names, List<UUID> ids, Set<UUID> weighed) {
+        return new SealedWrite(write.operation(seal, names), seal.salt(), rivalsOf(write, ids, weighed));
     }
 
     static SealedWrite of(Decision.Close close, Decider decider, List<UUID> ids, Set<UUID> weighed) {
@@ -26,10 +27,11 @@ record SealedWrite(Operation operation, String salt, List<UUID> rivals) {
 
     private static List<UUID> rivalsOf(Decision decision, List<UUID> ids, Set<UUID> weighed) {
         var rivals = new ArrayList<UUID>(ids.size());
+        UUID own = decision.id();
         for (UUID id : ids) {
             boolean isWeighed = !weighed.isEmpty()
                     && (weighed.contains(id) || (SealNames.isOfAName(id) && weighed.contains(SealNames.ended(id))));
-            if (!id.equals(decision.id()) && !isWeighed) rivals.add(id);
+            if (!id.equals(own) && !isWeighed) rivals.add(id);
         }
         return rivals;
     }

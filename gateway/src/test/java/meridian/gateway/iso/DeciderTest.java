@@ -319,7 +319,7 @@ class DeciderTest {
     /// As 5.0.0 did before version 4 of the rules, with a short seal that ends in its first name.
     private UUID carryOut(Instruction sent) {
         var pay = (Decision.Pay) decide(sent);
-        long name = new Kinship(sent, payers()).names().all().getFirst();
+        long name = new Kinship(sent, payers()).namesLeft().paid().all().getFirst();
         byte[] seal = ByteBuffer.wrap(KEYS.seal(pay.content()).reference().bytes())
                 .putShort((short) 0x0F80)
                 .putLong(Reference.MAX_BYTES - Long.BYTES, name)

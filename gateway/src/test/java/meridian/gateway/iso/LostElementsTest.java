@@ -208,7 +208,7 @@ class LostElementsTest {
             String sent = text("pacs.008", UETR + TX_ID, dating, DAY, DAY.minusDays(3))
                     .replaceFirst("<DbtrAgt>.*</DbtrAgt>", Shorthand.at("DbtrAgt/FinInstnId", agent));
             Instruction flagged = read("<Env><AppHdr><PssblDplct>true</PssblDplct></AppHdr>" + sent + "</Env>");
-            assertTrue(decider.idsLeftBy(flagged).size() <= SealNames.MOST, dating.name());
+            assertTrue(new Kinship(flagged, payers).namesLeft().ids().size() <= SealNames.MOST, dating.name());
         }
     }
 
@@ -252,7 +252,7 @@ class LostElementsTest {
         Operation transfer = pay.operation(KEYS.seal(pay.content()), payers);
         var stored = new Stored(transfer, Answer.certified(Outcome.APPLIED, 7, 0, true, Basis.COMMIT), NOW, false);
         index.put(pay.id(), stored);
-        decider.idsLeftBy(pay.instruction()).forEach(id -> index.putIfAbsent(id, stored));
+        new Kinship(pay.instruction(), payers).namesLeft().ids().forEach(id -> index.putIfAbsent(id, stored));
     }
 
     /// It saw no hidden date, and made no name of a dated transaction's stamp.

@@ -2,7 +2,6 @@ package meridian.protocol.crypto;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HexFormat;
 import meridian.protocol.wire.Bytes;
@@ -44,7 +43,10 @@ public record Hash(long a, long b, long c, long d) implements Writable, Comparab
     }
 
     public void copyTo(byte[] bytes, int offset) {
-        ByteBuffer.wrap(bytes, offset, BYTES).putLong(a).putLong(b).putLong(c).putLong(d);
+        LONGS.set(bytes, offset, a);
+        LONGS.set(bytes, offset + Long.BYTES, b);
+        LONGS.set(bytes, offset + 2 * Long.BYTES, c);
+        LONGS.set(bytes, offset + 3 * Long.BYTES, d);
     }
 
     /// Written out, since the compiler does not inline a record's own under the flags of a node or a gateway.
@@ -69,7 +71,9 @@ public record Hash(long a, long b, long c, long d) implements Writable, Comparab
 
     @Override
     public byte[] encoded() {
-        return new Writer(BYTES).put(this).finish();
+        var bytes = new byte[BYTES];
+        copyTo(bytes, 0);
+        return bytes;
     }
 
     @Override

@@ -50,6 +50,13 @@ public final class Sha256 {
         return SCRATCH.get().hash(purpose, value);
     }
 
+    /// Hashes what has been written, which must begin with its purpose.
+    public static Hash of(Writer whole) {
+        Scratch scratch = SCRATCH.get();
+        whole.addTo(scratch.digest);
+        return scratch.finish(scratch.digest);
+    }
+
     /// This thread's digest, for hot loops. Finish it before calling other code that hashes.
     public static MessageDigest digest() {
         return DIGEST.get();

@@ -37,9 +37,11 @@ public record Bytes(byte[] array) implements Writable, Comparable<Bytes> {
 
     /// Parses exactly `size` bytes of hexadecimal.
     public static Bytes fromHex(String hex, int size) {
-        if (hex.length() != 2 * size || !hex.chars().allMatch(HexFormat::isHexDigit)) {
-            throw new MalformedException("expected " + 2 * size + " hexadecimal digits");
+        try {
+            if (hex.length() == 2 * size) return new Bytes(HexFormat.of().parseHex(hex));
+        } catch (IllegalArgumentException _) {
+            // It is refused like one of another length.
         }
-        return new Bytes(HexFormat.of().parseHex(hex));
+        throw new MalformedException("expected " + 2 * size + " hexadecimal digits");
     }
 }

@@ -6,6 +6,7 @@ import static meridian.protocol.wire.MalformedException.require;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
@@ -14,15 +15,31 @@ import org.jspecify.annotations.Nullable;
 /// Reads untrusted bytes. Every failure is a [MalformedException], and no length is believed before its bytes are
 /// there.
 public final class Reader {
-    private final ByteBuffer buffer;
+    private static final byte[] NO_BYTES = {};
+    private static final char REPLACEMENT = 0xFFFD;
+
+    /// An array is read directly, since a buffer costs two objects and several calls for each number.
+    private final byte[] array;
+
+    /// Null unless the bytes are in no array.
+    private final @Nullable ByteBuffer outside;
+
+    private final int limit;
+    private int position;
 
     public Reader(byte[] bytes) {
-        this(ByteBuffer.wrap(bytes));
+        array = bytes;
+        outside = null;
+        limit = bytes.length;
     }
 
     /// Nothing that is read keeps a reference to the buffer.
     public Reader(ByteBuffer bytes) {
-        buffer = bytes.slice();
+        boolean hasArray = bytes.hasArray();
+        array = hasArray ? bytes.array() : NO_BYTES;
+        outside = hasArray ? null : bytes.slice();
+        position = hasArray ? bytes.arrayOffset() + bytes.position() : 0;
+        limit = position + bytes.remaining();
     }
 
     /// Decodes one value that must fill the bytes exactly.
@@ -38,15 +55,17 @@ public final class Reader {
     }
 
     public int u8() {
-        return Byte.toUnsignedInt(holding(1).get());
+        return Byte.toUnsignedInt(byteAt(take(1)));
     }
 
     public int u16() {
-        return Short.toUnsignedInt(holding(2).getShort());
+        int at = take(2);
+        return Short.toUnsignedInt(outside == null ? BigEndian.getShort(array, at) : outside.getShort(at));
     }
 
     public int u32() {
-        int value = holding(4).getInt();
+        int at = take(4);
+        int value = outside == null ? BigEndian.getInt(array, at) : outside.getInt(at);
         require(value >= 0, "a 32-bit number is out of range");
         return value;
     }
@@ -58,12 +77,14 @@ public final class Reader {
     }
 
     public long i64() {
-        return holding(8).getLong();
+        int at = take(8);
+        return outside == null ? BigEndian.getLong(array, at) : outside.getLong(at);
     }
 
     /// Takes the byte that [Writer#version] wrote, and gives 1 for a value without one.
     public int version(int newest) {
-        if (holding(1).get(buffer.position()) >= 0) return 1;
+        requireLeft(1);
+        if (byteAt(position) >= 0) return 1;
         int version = u8() & Byte.MAX_VALUE;
         require(version > 1 && version <= newest, "unknown version of a value");
         return version;
@@ -83,13 +104,14 @@ public final class Reader {
     }
 
     public void skip(int length) {
-        holding(length).position(buffer.position() + length);
+        var _ = take(length);
     }
 
     public byte[] raw(int length) {
-        var source = holding(length);
+        int at = take(length);
+        if (outside == null) return Arrays.copyOfRange(array, at, at + length);
         var bytes = new byte[length];
-        source.get(bytes);
+        outside.get(at, bytes);
         return bytes;
     }
 
@@ -98,8 +120,17 @@ public final class Reader {
     }
 
     public String text(int maxBytes) {
+        int length = count(maxBytes);
+        return outside == null ? textIn(array, take(length), length) : textIn(raw(length), 0, length);
+    }
+
+    /// The quick decoder replaces what is malformed, so only a text with a replacement needs the strict one.
+    private static String textIn(byte[] bytes, int at, int length) {
+        if (length == 0) return "";
+        var text = new String(bytes, at, length, UTF_8);
+        if (text.indexOf(REPLACEMENT) < 0) return text;
         try {
-            return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes(maxBytes))).toString();
+            return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, at, length)).toString();
         } catch (CharacterCodingException _) {
             throw new MalformedException("text is not UTF-8");
         }
@@ -124,11 +155,21 @@ public final class Reader {
     }
 
     public int remaining() {
-        return buffer.remaining();
+        return limit - position;
     }
 
-    private ByteBuffer holding(int bytes) {
-        require(bytes >= 0 && bytes <= buffer.remaining(), "the data ends too early");
-        return buffer;
+    private byte byteAt(int at) {
+        return outside == null ? array[at] : outside.get(at);
+    }
+
+    /// Passes so many bytes, and returns where they begin.
+    private int take(int bytes) {
+        requireLeft(bytes);
+        position += bytes;
+        return position - bytes;
+    }
+
+    private void requireLeft(int bytes) {
+        require(bytes >= 0 && bytes <= limit - position, "the data ends too early");
     }
 }

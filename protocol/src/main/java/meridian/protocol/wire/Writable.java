@@ -6,8 +6,6 @@ public interface Writable {
     void write(Writer out);
 
     default byte[] encoded() {
-        var out = new Writer();
-        write(out);
-        return out.toBytes();
+        return Writer.encode(this);
     }
 }

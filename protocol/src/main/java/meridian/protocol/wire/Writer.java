@@ -2,10 +2,7 @@ package meridian.protocol.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Collection;
@@ -14,11 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /// Appends values to a growing buffer. [Reader] has the inverse of each method.
 public final class Writer {
-    private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
-    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-
     private static final int SHORT_TEXT = 40;
+    private static final int MOST_KEPT_BYTES = 1 << 14;
+
+    /// Each thread's buffer for [#encode].
+    private static final ThreadLocal<Spare> SPARE = ThreadLocal.withInitial(Spare::new);
+
+    private static final class Spare {
+        /// Null while it is in use, since a value may encode another as it is written.
+        private @Nullable Writer writer;
+    }
 
     private byte[] buffer;
     private int size;
@@ -31,6 +33,17 @@ public final class Writer {
         buffer = new byte[expectedBytes];
     }
 
+    /// The bytes of a value. As a rule they are all that this allocates, whatever their number.
+    public static byte[] encode(Writable value) {
+        Spare spare = SPARE.get();
+        Writer out = spare.writer == null ? new Writer() : spare.writer.clear();
+        spare.writer = null;
+        value.write(out);
+        if (out.buffer.length > MOST_KEPT_BYTES) return out.finish();
+        spare.writer = out;
+        return out.toBytes();
+    }
+
     public Writer u8(int value) {
         int at = take(1);
         buffer[at] = (byte) fitting(value, 0xff);
@@ -39,13 +52,13 @@ public final class Writer {
 
     public Writer u16(int value) {
         int at = take(2);
-        SHORTS.set(buffer, at, (short) fitting(value, 0xffff));
+        BigEndian.putShort(buffer, at, (short) fitting(value, 0xffff));
         return this;
     }
 
     public Writer u32(int value) {
         int at = take(4);
-        INTS.set(buffer, at, fitting(value, Integer.MAX_VALUE));
+        BigEndian.putInt(buffer, at, fitting(value, Integer.MAX_VALUE));
         return this;
     }
 
@@ -57,7 +70,7 @@ public final class Writer {
 
     public Writer i64(long value) {
         int at = take(8);
-        LONGS.set(buffer, at, value);
+        BigEndian.putLong(buffer, at, value);
         return this;
     }
 
@@ -82,24 +95,30 @@ public final class Writer {
     }
 
     public Writer bytes(byte[] bytes) {
-        return u32(bytes.length).raw(bytes);
+        int at = take(Math.addExact(Integer.BYTES, bytes.length));
+        BigEndian.putInt(buffer, at, bytes.length);
+        System.arraycopy(bytes, 0, buffer, at + Integer.BYTES, bytes.length);
+        return this;
     }
 
     public Writer text(String text) {
-        return text.length() <= SHORT_TEXT && isAddedAsAscii(text) ? this : bytes(text.getBytes(UTF_8));
+        return text.length() <= SHORT_TEXT && isAscii(text) ? ascii(text) : bytes(text.getBytes(UTF_8));
     }
 
-    /// A payment's names hash over a hundred short texts, and this copies none of them. Otherwise it adds nothing.
-    private boolean isAddedAsAscii(String text) {
-        int start = size;
-        int at = u32(text.length()).take(text.length());
+    private static boolean isAscii(String text) {
         int all = 0;
-        for (int i = 0; i < text.length(); i++) {
-            all |= text.charAt(i);
-            buffer[at + i] = (byte) text.charAt(i);
-        }
-        if (all > Byte.MAX_VALUE) size = start;
+        for (int i = 0, length = text.length(); i < length; i++) all |= text.charAt(i);
         return all <= Byte.MAX_VALUE;
+    }
+
+    /// A payment writes over a hundred short texts, and this allocates for none of them.
+    @SuppressWarnings("deprecation") // It drops the high bytes, which are zero.
+    private Writer ascii(String text) {
+        int length = text.length();
+        int at = take(Integer.BYTES + length);
+        BigEndian.putInt(buffer, at, length);
+        text.getBytes(0, length, buffer, at + Integer.BYTES);
+        return this;
     }
 
     public Writer put(Writable value) {
@@ -162,7 +181,11 @@ public final class Writer {
     }
 
     private static int fitting(int value, int max) {
-        if (value < 0 || value > max) throw new IllegalArgumentException(value + " is outside 0 to " + max);
+        if (value < 0 || value > max) throw outside(value, max);
         return value;
+    }
+
+    private static IllegalArgumentException outside(int value, int max) {
+        return new IllegalArgumentException(value + " is outside 0 to " + max);
     }
 }

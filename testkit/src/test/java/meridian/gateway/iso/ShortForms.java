@@ -74,7 +74,8 @@ public record ShortForms(Genesis genesis, SaltKeys keys) {
                 .translate(List.of(posted.soleTransfer()))
                 .getFirst();
         return new Kinship(read.instruction().with(from, to, null), payers)
-                .names()
+                .namesLeft()
+                .paid()
                 .all();
     }
 }

@@ -282,11 +282,7 @@ public final class Reads implements Guests.Lookups {
     }
 
     public BitSet knownAmong(List<UUID> ids) {
-        var known = new BitSet();
-        for (int i = 0; i < ids.size(); i++) {
-            if (tenure.ids().knows(ids.get(i))) known.set(i);
-        }
-        return known;
+        return tenure.ids().among(ids);
     }
 
     public BitSet settledAmong(List<UUID> ids) {

@@ -46,6 +46,7 @@ public final class Admission {
     private final OperationCursor cursor;
     private int position;
     private int nextRival;
+    private int rivalsExpected;
     /// The last parcel that held an id and had no certificate.
     private @Nullable Parcel awaited;
 
@@ -131,6 +132,10 @@ public final class Admission {
         while (denial == null
                 && nextRival < rivals.size()
                 && rivals.get(nextRival).position() <= position) {
+            if (nextRival >= rivalsExpected) {
+                tenure.ids().expect(rivals, nextRival, Rival::id);
+                rivalsExpected = nextRival + ReadAhead.MOST_IDS;
+            }
             Rival rival = rivals.get(nextRival++);
             if (rival.position() != position) continue;
             if (isUsed(rival.id())) {

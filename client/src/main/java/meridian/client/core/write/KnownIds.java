@@ -1,10 +1,12 @@
 package meridian.client.core.write;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import meridian.client.Answer;
 import meridian.client.Basis;
 import meridian.client.Lookup;
@@ -15,13 +17,17 @@ import meridian.client.core.port.GatewayStore.DamagedIndexException;
 import meridian.client.core.trust.Fitness;
 import meridian.protocol.operation.SealNames;
 import meridian.protocol.proof.OperationProof;
+import org.jspecify.annotations.Nullable;
 
 /// Looks an id up in all that a gateway holds: its outbox, its index, and the batches of its earlier lives.
 public final class KnownIds {
+    private static final byte[] NO_ATTEMPT = {};
+
     private final Environment environment;
     private final Tenure tenure;
     private final Fitness fitness;
     private final Retired retired;
+    private @Nullable ReadAhead ahead;
 
     KnownIds(Environment environment, Tenure tenure, Fitness fitness, Retired retired) {
         this.environment = environment;
@@ -30,13 +36,30 @@ public final class KnownIds {
         this.retired = retired;
     }
 
+    /// The positions of those that it [#knows].
+    public BitSet among(List<UUID> ids) {
+        var known = new BitSet();
+        for (int i = 0; i < ids.size(); i++) {
+            if (i % ReadAhead.MOST_IDS == 0) expect(ids, i, id -> id);
+            if (knows(ids.get(i))) known.set(i);
+        }
+        return known;
+    }
+
+    /// A hint that the ids of up to [ReadAhead#MOST_IDS] of these, from this one on, are about to be looked for.
+    <T> void expect(List<T> all, int first, Function<T, UUID> idOf) {
+        if (ahead == null) ahead = new ReadAhead();
+        for (int i = first; i < Math.min(all.size(), first + ReadAhead.MOST_IDS); i++)
+            ahead.add(idOf.apply(all.get(i)));
+        ahead.read(tenure.outbox().ids(), environment.store());
+    }
+
     /// A name is known also if a payment has [ended][SealNames#ended] with it.
-    public boolean knows(UUID id) {
+    private boolean knows(UUID id) {
         long high = id.getMostSignificantBits();
         long low = id.getLeastSignificantBits();
-        return find(high, low, 0).answer() != null
-                || (SealNames.isOfAName(id)
-                        && find(high, SealNames.endedLow(low), 0).answer() != null);
+        return known(high, low, 0) != null
+                || (SealNames.isOfAName(id) && known(high, SealNames.endedLow(low), 0) != null);
     }
 
     /// The outcomes of those ids that were used at this height or below. Empty until the index has come so far.
@@ -54,6 +77,11 @@ public final class KnownIds {
 
     /// What this gateway knows of an id. The answer is null if that is nothing.
     public Lookup find(long idHigh, long idLow, long asOf) {
+        Lookup known = known(idHigh, idLow, asOf);
+        return known == null ? new Lookup(null, asOf) : known;
+    }
+
+    private @Nullable Lookup known(long idHigh, long idLow, long asOf) {
         OpenIds ids = tenure.outbox().ids();
         long handle = ids.find(idHigh, idLow);
         if (handle != OpenIds.ABSENT) {
@@ -61,9 +89,9 @@ public final class KnownIds {
             int slot = ids.slot(handle);
             return new Lookup(parcel.answerAt(slot), parcel.kindAt(slot), asOf);
         }
-        if (!tenure.trustsIndex()) return new Lookup(null, asOf);
+        if (!tenure.trustsIndex()) return null;
         try {
-            var entry = environment.store().find(idHigh, idLow, new byte[0], 0, 0);
+            var entry = environment.store().find(idHigh, idLow, NO_ATTEMPT, 0, 0);
             if (entry != null)
                 return new Lookup(
                         Answer.certified(entry.outcome(), entry.height(), entry.index(), true, Basis.COMMIT),
@@ -76,7 +104,7 @@ public final class KnownIds {
         } catch (DamagedIndexException e) {
             tenure.indexFailed(e);
         }
-        return new Lookup(null, asOf);
+        return null;
     }
 
     /// Whether the index has this very operation of the bank, with this outcome at this place.

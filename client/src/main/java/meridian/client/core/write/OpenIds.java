@@ -11,6 +11,7 @@ import meridian.client.Status;
 import meridian.client.core.port.IdHash;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.SealNames;
+import org.jspecify.annotations.Nullable;
 
 /// Where each id is that has been accepted but is not yet in the index: a table with linear probing that neither
 /// allocates nor boxes for an entry. It holds only a hash of each id, so a search for a new one reads a single cache
@@ -41,6 +42,11 @@ final class OpenIds {
     /// The hash in the high half and the low half of the id's number, or zero if the cell is empty.
     private long[] cells = new long[LEAST_CAPACITY];
 
+    /// Has every name of [#namedInOrder], so that a new payment's dozens need not be sought in the maps. It is made
+    /// anew
+    /// with the cells, and is null until a name comes.
+    private @Nullable NameSieve sieve;
+
     private int usedCells;
     private long floor;
     private long next;
@@ -61,7 +67,7 @@ final class OpenIds {
             long number = numberOf(cells[cell]);
             if (number >= floor && parcel(number).hasId(slot(number), high, low)) return number;
         }
-        if (high != SealNames.ID_HIGH) return ABSENT;
+        if (high != SealNames.ID_HIGH || sieve == null || !sieve.mayHold(low)) return ABSENT;
         long holder = findNamed(low);
         if (holder != ABSENT) return holder;
         // If this is an ended name, that notes the declines.
@@ -113,12 +119,18 @@ final class OpenIds {
         }
         if (2 * usedCells >= cells.length) rebuild();
         for (int name = SealNames.countIn(operation); name-- > 0; ) {
-            namedInOrder.add(new Named(SealNames.idLow(operation, name, true), next));
-            named.computeIfAbsent(namedInOrder.getLast().low, _ -> new ArrayDeque<>(1))
-                    .add(next);
+            long low = SealNames.idLow(operation, name, true);
+            namedInOrder.add(new Named(low, next));
+            named.computeIfAbsent(low, _ -> new ArrayDeque<>(1)).add(next);
+            sift(low);
         }
         insert(((long) hash(operation.idHigh(), operation.idLow()) << Integer.SIZE)
                 | Integer.toUnsignedLong((int) next++));
+    }
+
+    private void sift(long low) {
+        if (sieve == null) sieve = new NameSieve(seed, cells.length);
+        sieve.add(low);
     }
 
     /// Forgets the ids of this parcel and of all before it.
@@ -182,5 +194,7 @@ final class OpenIds {
         for (long entry : old) {
             if (entry != 0 && numberOf(entry) >= floor && numberOf(entry) < next) insert(entry);
         }
+        sieve = null;
+        for (Named each : namedInOrder) sift(each.low);
     }
 }

@@ -1,19 +1,27 @@
 package meridian.client.core.write;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.UUID;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.OperationsBuilder;
+import meridian.protocol.operation.Reference;
+import meridian.protocol.operation.SealNames;
 import org.junit.jupiter.api.Test;
 
 class OpenIdsTest {
     private static final int IDS = 5000;
+    private static final long AMOUNT = 3;
 
     private record Place(Parcel parcel, int slot) {}
 
@@ -31,6 +39,64 @@ class OpenIdsTest {
             if (step % 3 == 0) table.trim();
             for (int i = 0; i < 20; i++) check(random.nextInt(IDS));
         }
+    }
+
+    @Test
+    void aNameGivesItsFirstOpenHolderThroughGrowthAndRemoval() {
+        var names = new HashMap<Parcel, Long>();
+        for (int step = 0; step < 10_000; step++) {
+            if (open.isEmpty() || random.nextInt(10) < (step / 500 % 2 == 0 ? 9 : 3)) {
+                long name = random.nextInt(300);
+                names.put(addNamed(step, name), name);
+            } else if (random.nextBoolean()) {
+                table.forgetThrough(open.removeFirst());
+            } else {
+                table.forgetFrom(open.removeLast());
+            }
+            if (step % 3 == 0) table.trim();
+            for (int i = 0; i < 5; i++) {
+                long name = random.nextInt(300);
+                long low = SealNames.idOf(name, AMOUNT).getLeastSignificantBits();
+                long handle = table.find(SealNames.ID_HIGH, low);
+                assertEquals(
+                        open.stream()
+                                .filter(each -> names.get(each) == name)
+                                .findFirst()
+                                .orElse(null),
+                        handle == OpenIds.ABSENT ? null : table.parcel(handle));
+                assertEquals(OpenIds.ABSENT, table.find(SealNames.ID_HIGH, SealNames.endedLow(low)));
+            }
+        }
+    }
+
+    @Test
+    void theSieveTakesANameAndItsEndedFormForOne() {
+        var sieve = new NameSieve(7, 1000);
+        long[] lows = random.longs(3000).toArray();
+        for (long low : lows) sieve.add(low);
+        for (long low : lows) assertTrue(sieve.mayHold(low) && sieve.mayHold(SealNames.endedLow(low)));
+        assertTrue(random.longs(10_000).filter(sieve::mayHold).count() < 200);
+    }
+
+    private Parcel addNamed(int id, long name) {
+        var seal = ByteBuffer.allocate(SealNames.NAMES_AT + Long.BYTES)
+                .put(Reference.MAX_BYTES, SealNames.countByte(1))
+                .putLong(SealNames.NAMES_AT, name);
+        var transfer = new Operation.Transfer(
+                new UUID(1, id),
+                new AccountId(0, 1),
+                new AccountId(0, 2),
+                AMOUNT,
+                0,
+                Reference.of(seal.array()),
+                false);
+        byte[] packed = new OperationsBuilder(0).addSealed(transfer).bytes();
+        var cursor = new OperationCursor(0, packed);
+        cursor.next();
+        var parcel = new Parcel(0, 0);
+        table.put(cursor, parcel, parcel.append(packed, cursor));
+        open.add(parcel);
+        return parcel;
     }
 
     private void addParcel() {
