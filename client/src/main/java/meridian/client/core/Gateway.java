@@ -361,6 +361,16 @@ public final class Gateway implements Receiver {
                                 Optional.ofNullable(engine.reads.find(id).answer()))));
     }
 
+    /// Says at once that none of them is [#known], but for writes that its loop has yet to take. False says nothing.
+    public boolean knowsNoneOf(List<UUID> ids) {
+        GatewayStatus now = engine.status();
+        boolean isOpen = now.state() == GatewayState.WRITING
+                || now.state() == GatewayState.SPARE
+                || now.state() == GatewayState.SUPERSEDED;
+        // With no quorum it also knows what its earlier lives have signed.
+        return isOpen && now.quorum() && engine.tenure.ids().rulesOut(ids);
+    }
+
     /// The positions of those that are [#known]. They take one turn of the loop, so give a few thousand at most.
     public CompletableFuture<BitSet> knownAmong(List<UUID> ids, Duration timeout) {
         return withNoCaller()

@@ -168,6 +168,17 @@ final class IdTable implements AutoCloseable {
         for (int i = 0; i < 2 * count; i += 2) want(ids[i], ids[i + 1]);
     }
 
+    /// See [meridian.client.core.port.GatewayStore#rulesOut].
+    boolean rulesOut(long[] ids, int count) {
+        IdFilter current = filter;
+        if (current == null || damage != null) return false;
+        current.prefetch(salt, ids, count);
+        for (int i = 0; i < 2 * count; i += 2) {
+            if (current.mayHold(IdHash.of(salt, ids[i], ids[i + 1]))) return false;
+        }
+        return true;
+    }
+
     synchronized void write(List<Addition> additions) throws RocksDBException {
         requireUsable();
         if (writeUnfinished) throw new IllegalStateException("an earlier write to the index failed");

@@ -226,6 +226,12 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     }
 
     @Override
+    public boolean rulesOut(long[] ids, int count) {
+        IdTable current = readable;
+        return current != null && current.rulesOut(ids, count);
+    }
+
+    @Override
     public synchronized CompletableFuture<Void> add(Addition addition) {
         if (gathering == null) {
             var next = new Group();

@@ -117,6 +117,22 @@ class RocksStoreTest {
     }
 
     @Test
+    void idsAreRuledOutOnlyWhileTheIndexHasNoneOfThem() {
+        long[] ids = {0, 6, 0, 7};
+        try (var store = open(data)) {
+            assertTrue(store.rulesOut(ids, 2));
+            store.add(new Addition(marker(1, 10), transfer(7, 50), new byte[1], 0, true))
+                    .join();
+            assertTrue(store.rulesOut(ids, 1));
+            assertFalse(store.rulesOut(ids, 2));
+        }
+        // Also while its filter is still being built.
+        try (var store = open(data)) {
+            assertFalse(store.rulesOut(ids, 2));
+        }
+    }
+
+    @Test
     void anIdThatWasAbsentWhenItWasLookedUpAheadIsFoundOnceItIsStored() throws RocksDBException {
         try (var stored = new StoredIds(resources, data);
                 var lookahead = new Lookahead(stored, Runnable::run)) {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /// events. Its futures complete on the gateway's loop, where they only hand their results to the shard.
 final class LedgerErrands {
     private static final Duration CONFIRMING = Duration.ofSeconds(5);
+    private static final PaymentEvent NONE_USED = new PaymentEvent.Used(Set.of());
 
     private final Shard<Runnable> shard;
     private final EarlierPayments earlier;
@@ -43,19 +44,32 @@ final class LedgerErrands {
         lots.add(want, payment, shard.loop().nanoTime());
     }
 
-    void flush() {
-        for (Lot lot : lots.drain()) send(lot);
+    /// @return whether some have had their answers at once, and so may want more
+    boolean flush() {
+        boolean hasAnswered = false;
+        for (Lot lot : lots.drain()) {
+            if (isNewAtAGlance(lot)) {
+                for (OpenPayment each : lot.payments) step(each, NONE_USED);
+                hasAnswered = true;
+            } else {
+                send(lot);
+            }
+        }
+        return hasAnswered;
+    }
+
+    /// It saves nearly every offer a trip to the gateway's loop. It does not see a write that is on its way there, but
+    /// the offer of that one is still open at its payee. What is paid unasked has no such guard, so it goes.
+    private static boolean isNewAtAGlance(Lot lot) {
+        return lot.want == Want.LOCAL_GLANCE
+                && lot.terms.way() instanceof PayWay.ByOffer
+                && lot.terms.gateway().knowsNoneOf(idsOf(lot));
     }
 
     private void send(Lot lot) {
         LedgerCalls ledger = calls(lot.terms, lot.endNanos);
         switch (lot.want) {
-            case LOCAL_GLANCE ->
-                ask(
-                        lot,
-                        () -> ledger.knownAmong(idsOf(lot)),
-                        PaymentEvent.Used::new,
-                        _ -> new PaymentEvent.Used(Set.of()));
+            case LOCAL_GLANCE -> ask(lot, () -> ledger.knownAmong(idsOf(lot)), PaymentEvent.Used::new, _ -> NONE_USED);
             case LOOK -> ask(lot, () -> ledger.usedAmong(idsOf(lot), LedgerCalls.ANY_HEIGHT), PaymentEvent.Used::new);
             case NEWEST_LOOK ->
                 ask(lot, () -> ledger.usedAmong(idsOf(lot), LedgerCalls.NEWEST), PaymentEvent.Used::new);

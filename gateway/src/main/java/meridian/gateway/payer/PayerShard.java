@@ -108,9 +108,10 @@ final class PayerShard implements Shard.Worker<Runnable> {
 
     @Override
     public void flush() {
-        while (!movedFiles.isEmpty()) movedFiles.removeFirst().advance(ledger, this::step);
-        limits.flush();
-        ledger.flush();
+        do {
+            while (!movedFiles.isEmpty()) movedFiles.removeFirst().advance(ledger, this::step);
+            limits.flush();
+        } while (ledger.flush());
         offers.flush();
     }
 

@@ -99,6 +99,14 @@ final class SimIndex implements GatewayStore {
     }
 
     @Override
+    public boolean rulesOut(long[] ids, int count) {
+        for (int i = 0; i < 2 * count; i += 2) {
+            if (rows.containsKey(new UUID(ids[i], ids[i + 1]))) return false;
+        }
+        return !damaged;
+    }
+
+    @Override
     public long floorMs() {
         return floorMs;
     }

@@ -44,6 +44,11 @@ public interface GatewayStore {
     /// @param ids the high and the low half of each
     default void expect(long[] ids, int count) {}
 
+    /// Whether it is sure that [#find] would miss them all. Any thread may call it, and it asks no disk.
+    ///
+    /// @param ids as for [#expect]
+    boolean rulesOut(long[] ids, int count);
+
     /// Adds the next batch of the chain. An id that is already there keeps its first record. Additions complete in
     /// order, and fail with [DamagedIndexException] if a [#repair] would help.
     CompletableFuture<Void> add(Addition addition);

@@ -134,7 +134,7 @@ public final class Admission {
                 && rivals.get(nextRival).position() <= position) {
             if (nextRival >= rivalsExpected) {
                 tenure.ids().expect(rivals, nextRival, Rival::id);
-                rivalsExpected = nextRival + ReadAhead.MOST_IDS;
+                rivalsExpected = nextRival + SoughtIds.MOST_TOGETHER;
             }
             Rival rival = rivals.get(nextRival++);
             if (rival.position() != position) continue;

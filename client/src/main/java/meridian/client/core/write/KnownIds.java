@@ -11,6 +11,7 @@ import meridian.client.Answer;
 import meridian.client.Basis;
 import meridian.client.Lookup;
 import meridian.client.Reasons;
+import meridian.client.StampedIds;
 import meridian.client.Status;
 import meridian.client.core.port.Environment;
 import meridian.client.core.port.GatewayStore.DamagedIndexException;
@@ -27,7 +28,6 @@ public final class KnownIds {
     private final Tenure tenure;
     private final Fitness fitness;
     private final Retired retired;
-    private @Nullable ReadAhead ahead;
 
     KnownIds(Environment environment, Tenure tenure, Fitness fitness, Retired retired) {
         this.environment = environment;
@@ -40,18 +40,33 @@ public final class KnownIds {
     public BitSet among(List<UUID> ids) {
         var known = new BitSet();
         for (int i = 0; i < ids.size(); i++) {
-            if (i % ReadAhead.MOST_IDS == 0) expect(ids, i, id -> id);
+            if (i % SoughtIds.MOST_TOGETHER == 0) expect(ids, i, id -> id);
             if (knows(ids.get(i))) known.set(i);
         }
         return known;
     }
 
-    /// A hint that the ids of up to [ReadAhead#MOST_IDS] of these, from this one on, are about to be looked for.
+    /// Whether its filters show that neither its outbox nor its index has any of them. Any thread may call it, once it
+    /// has seen that the gateway is open.
+    public boolean rulesOut(List<UUID> ids) {
+        var sought = new SoughtIds(ids.size());
+        for (UUID id : ids) {
+            if (StampedIds.stampOf(id.getMostSignificantBits(), id.getLeastSignificantBits()) != StampedIds.NONE)
+                return false;
+            sought.add(id);
+        }
+        // An id leaves the outbox only after the index has it, so the outbox is asked first.
+        return tenure.outbox().ids().rulesOut(sought.halves, sought.count)
+                && environment.store().rulesOut(sought.halves, sought.count);
+    }
+
+    /// A hint that the ids of the next [SoughtIds#MOST_TOGETHER] of these are about to be looked for.
     <T> void expect(List<T> all, int first, Function<T, UUID> idOf) {
-        if (ahead == null) ahead = new ReadAhead();
-        for (int i = first; i < Math.min(all.size(), first + ReadAhead.MOST_IDS); i++)
-            ahead.add(idOf.apply(all.get(i)));
-        ahead.read(tenure.outbox().ids(), environment.store());
+        int count = Math.min(all.size() - first, SoughtIds.MOST_TOGETHER);
+        var sought = new SoughtIds(count);
+        for (int i = first; i < first + count; i++) sought.add(idOf.apply(all.get(i)));
+        tenure.outbox().ids().expect(sought.halves, sought.count);
+        environment.store().expect(sought.halves, sought.count);
     }
 
     /// A name is known also if a payment has [ended][SealNames#ended] with it.

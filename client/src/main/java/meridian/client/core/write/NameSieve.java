@@ -4,7 +4,7 @@ import meridian.client.core.port.IdHash;
 import meridian.protocol.operation.SealNames;
 
 /// Rules out nearly every [name][SealNames] that it was not given, by one word. A name and its
-/// [ended][SealNames#ended] form count as one.
+/// [ended][SealNames#ended] form count as one. One thread adds, and another that reads sees all that was added before.
 final class NameSieve {
     private final long seed;
     private final long[] words;
@@ -30,6 +30,6 @@ final class NameSieve {
     }
 
     private static long bitsOf(long hash) {
-        return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12);
+        return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
     }
 }

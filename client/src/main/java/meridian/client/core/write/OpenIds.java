@@ -23,9 +23,13 @@ import org.jspecify.annotations.Nullable;
 final class OpenIds {
     static final long ABSENT = -1;
     private static final int LEAST_CAPACITY = 16;
+    private static final int MOST_SIEVE_WORDS = 1 << 20;
 
     /// The low half of a [name's][SealNames] id, and the number of an operation that has it.
     private record Named(long low, long number) {}
+
+    /// What other threads read. Neither loses an entry, and both are whole before they are shown.
+    private record Shown(long[] cells, @Nullable NameSieve sieve) {}
 
     private final long seed;
     private final ArrayDeque<Named> namedInOrder = new ArrayDeque<>();
@@ -47,6 +51,7 @@ final class OpenIds {
     /// with the cells, and is null until a name comes.
     private @Nullable NameSieve sieve;
 
+    private volatile Shown shown = new Shown(cells, null);
     private int usedCells;
     private long floor;
     private long next;
@@ -62,7 +67,7 @@ final class OpenIds {
     /// the first transfer with that name that has applied or still can, and its ended id one that never will.
     long find(long high, long low) {
         int hash = hash(high, low);
-        for (int cell = home(hash); cells[cell] != 0; cell = after(cell)) {
+        for (int cell = home(hash, cells); cells[cell] != 0; cell = after(cell, cells)) {
             if (hashOf(cells[cell]) != hash) continue;
             long number = numberOf(cells[cell]);
             if (number >= floor && parcel(number).hasId(slot(number), high, low)) return number;
@@ -73,6 +78,23 @@ final class OpenIds {
         // If this is an ended name, that notes the declines.
         var _ = findNamed(SealNames.endedLow(low));
         return declined.isEmpty() ? ABSENT : declined.getOrDefault(low, ABSENT);
+    }
+
+    /// See `GatewayStore.rulesOut`. Any thread may call it.
+    boolean rulesOut(long[] ids, int count) {
+        long[] table = shown.cells;
+        for (int i = 0; i < 2 * count; i += 2) {
+            int hash = hash(ids[i], ids[i + 1]);
+            int cell = home(hash, table);
+            for (long entry; (entry = table[cell]) != 0; cell = after(cell, table)) {
+                if (hashOf(entry) == hash) return false;
+            }
+        }
+        NameSieve names = shown.sieve;
+        for (int i = 0; names != null && i < 2 * count; i += 2) {
+            if (ids[i] == SealNames.ID_HIGH && names.mayHold(ids[i + 1])) return false;
+        }
+        return true;
     }
 
     private long findNamed(long low) {
@@ -99,7 +121,7 @@ final class OpenIds {
     /// See `GatewayStore.expect`.
     void expect(long[] ids, int count) {
         long seen = 0;
-        for (int i = 0; i < count; i++) seen |= cells[home(hash(ids[2 * i], ids[2 * i + 1]))];
+        for (int i = 0; i < count; i++) seen |= cells[home(hash(ids[2 * i], ids[2 * i + 1]), cells)];
         prefetched = seen;
     }
 
@@ -122,15 +144,20 @@ final class OpenIds {
             long low = SealNames.idLow(operation, name, true);
             namedInOrder.add(new Named(low, next));
             named.computeIfAbsent(low, _ -> new ArrayDeque<>(1)).add(next);
-            sift(low);
+            if (sieve == null) show();
+            else sieve.add(low);
         }
         insert(((long) hash(operation.idHigh(), operation.idLow()) << Integer.SIZE)
                 | Integer.toUnsignedLong((int) next++));
     }
 
-    private void sift(long low) {
-        if (sieve == null) sieve = new NameSieve(seed, cells.length);
-        sieve.add(low);
+    private void show() {
+        sieve = null;
+        if (!namedInOrder.isEmpty()) {
+            sieve = new NameSieve(seed, Math.min(2 * cells.length, MOST_SIEVE_WORDS));
+            for (Named each : namedInOrder) sieve.add(each.low);
+        }
+        shown = new Shown(cells, sieve);
     }
 
     /// Forgets the ids of this parcel and of all before it.
@@ -163,11 +190,11 @@ final class OpenIds {
     }
 
     /// Cells are in the order of their hashes, so a rebuild writes them almost in sequence.
-    private int home(int hash) {
+    private static int home(int hash, long[] cells) {
         return IdHash.within((long) hash << Integer.SIZE, cells.length);
     }
 
-    private int after(int cell) {
+    private static int after(int cell, long[] cells) {
         return cell + 1 == cells.length ? 0 : cell + 1;
     }
 
@@ -181,8 +208,8 @@ final class OpenIds {
     }
 
     private void insert(long entry) {
-        int cell = home(hashOf(entry));
-        while (cells[cell] != 0) cell = after(cell);
+        int cell = home(hashOf(entry), cells);
+        while (cells[cell] != 0) cell = after(cell, cells);
         cells[cell] = entry;
         usedCells++;
     }
@@ -194,7 +221,6 @@ final class OpenIds {
         for (long entry : old) {
             if (entry != 0 && numberOf(entry) >= floor && numberOf(entry) < next) insert(entry);
         }
-        sieve = null;
-        for (Named each : namedInOrder) sift(each.low);
+        show();
     }
 }

@@ -1,6 +1,7 @@
 package meridian.client.core.write;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.ByteBuffer;
@@ -65,6 +66,7 @@ class OpenIdsTest {
                                 .orElse(null),
                         handle == OpenIds.ABSENT ? null : table.parcel(handle));
                 assertEquals(OpenIds.ABSENT, table.find(SealNames.ID_HIGH, SealNames.endedLow(low)));
+                if (handle != OpenIds.ABSENT) assertFalse(table.rulesOut(new long[] {9, 9, SealNames.ID_HIGH, low}, 2));
             }
         }
     }
@@ -127,5 +129,7 @@ class OpenIdsTest {
         long handle = table.find(id / 40, id % 40);
         assertEquals(
                 model.get(id), handle == OpenIds.ABSENT ? null : new Place(table.parcel(handle), table.slot(handle)));
+        if (model.containsKey(id)) assertFalse(table.rulesOut(new long[] {-1, -1, id / 40, id % 40}, 2));
+        else assertTrue(table.rulesOut(new long[] {-1, id}, 1));
     }
 }
