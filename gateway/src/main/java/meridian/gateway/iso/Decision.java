@@ -21,7 +21,7 @@ public sealed interface Decision {
 
         Instruction sent();
 
-        /// @param names those of [#sent]
+        /// Takes the names of what was [#sent].
         Operation operation(Seal seal, NamesLeft names);
 
         default Operation operation(Seal seal, Payers payers) {

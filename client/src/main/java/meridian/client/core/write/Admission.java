@@ -33,6 +33,7 @@ public final class Admission {
     }
 
     private static final int IDS_EXPECTED_AT_ONCE = 512;
+    private static final int USUAL_RIVALS = 32;
 
     private final GatewayStore store;
     private final Outbox outbox;
@@ -46,7 +47,6 @@ public final class Admission {
     private final OperationCursor cursor;
     private int position;
     private int nextRival;
-    private int rivalsExpected;
     /// The last parcel that held an id and had no certificate.
     private @Nullable Parcel awaited;
 
@@ -127,25 +127,30 @@ public final class Admission {
     }
 
     private boolean yieldsToRival() {
-        List<Rival> rivals = submission.rivals();
+        if (denial != null || nextRival == submission.rivals().size()) return false;
+        List<UUID> rivals = takeRivals();
+        boolean areNew = tenure.ids().rulesOut(rivals);
         boolean isOffered = false;
-        while (denial == null
-                && nextRival < rivals.size()
-                && rivals.get(nextRival).position() <= position) {
-            if (nextRival >= rivalsExpected) {
-                tenure.ids().expect(rivals, nextRival, Rival::id);
-                rivalsExpected = nextRival + SoughtIds.MOST_TOGETHER;
-            }
-            Rival rival = rivals.get(nextRival++);
-            if (rival.position() != position) continue;
-            if (isUsed(rival.id())) {
+        for (UUID rival : rivals) {
+            if (!areNew && isUsed(rival)) {
                 submission.answer(position, Status.CONFLICT, Rival.REASON);
                 return true;
             }
-            isOffered = isOffered || waitsFor(rival.id());
+            isOffered = isOffered || waitsFor(rival);
         }
         if (isOffered) submission.answer(position, Status.PENDING, Rival.ON_OFFER);
         return isOffered;
+    }
+
+    /// Those of the present position.
+    private List<UUID> takeRivals() {
+        List<Rival> all = submission.rivals();
+        var own = new ArrayList<UUID>(Math.min(all.size() - nextRival, USUAL_RIVALS));
+        for (; nextRival < all.size() && all.get(nextRival).position() <= position; nextRival++) {
+            if (all.get(nextRival).position() == position)
+                own.add(all.get(nextRival).id());
+        }
+        return own;
     }
 
     /// A spare does not know this gateway's offers.

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Function;
 import meridian.client.Answer;
 import meridian.client.Basis;
 import meridian.client.Lookup;
@@ -40,7 +39,8 @@ public final class KnownIds {
     public BitSet among(List<UUID> ids) {
         var known = new BitSet();
         for (int i = 0; i < ids.size(); i++) {
-            if (i % SoughtIds.MOST_TOGETHER == 0) expect(ids, i, id -> id);
+            if (i % SoughtIds.MOST_TOGETHER == 0)
+                expect(ids.subList(i, Math.min(ids.size(), i + SoughtIds.MOST_TOGETHER)));
             if (knows(ids.get(i))) known.set(i);
         }
         return known;
@@ -49,22 +49,19 @@ public final class KnownIds {
     /// Whether its filters show that neither its outbox nor its index has any of them. Any thread may call it, once it
     /// has seen that the gateway is open.
     public boolean rulesOut(List<UUID> ids) {
-        var sought = new SoughtIds(ids.size());
         for (UUID id : ids) {
+            // It may be behind the horizon.
             if (StampedIds.stampOf(id.getMostSignificantBits(), id.getLeastSignificantBits()) != StampedIds.NONE)
                 return false;
-            sought.add(id);
         }
+        var sought = new SoughtIds(ids);
         // An id leaves the outbox only after the index has it, so the outbox is asked first.
         return tenure.outbox().ids().rulesOut(sought.halves, sought.count)
                 && environment.store().rulesOut(sought.halves, sought.count);
     }
 
-    /// A hint that the ids of the next [SoughtIds#MOST_TOGETHER] of these are about to be looked for.
-    <T> void expect(List<T> all, int first, Function<T, UUID> idOf) {
-        int count = Math.min(all.size() - first, SoughtIds.MOST_TOGETHER);
-        var sought = new SoughtIds(count);
-        for (int i = first; i < first + count; i++) sought.add(idOf.apply(all.get(i)));
+    private void expect(List<UUID> ids) {
+        var sought = new SoughtIds(ids);
         tenure.outbox().ids().expect(sought.halves, sought.count);
         environment.store().expect(sought.halves, sought.count);
     }

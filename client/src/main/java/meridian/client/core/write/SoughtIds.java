@@ -1,5 +1,6 @@
 package meridian.client.core.write;
 
+import java.util.List;
 import java.util.UUID;
 import meridian.protocol.operation.SealNames;
 
@@ -13,14 +14,13 @@ final class SoughtIds {
 
     int count;
 
-    SoughtIds(int most) {
-        halves = new long[4 * most];
-    }
-
     /// A name's ended id comes with it.
-    void add(UUID id) {
-        add(id.getMostSignificantBits(), id.getLeastSignificantBits());
-        if (SealNames.isOfAName(id)) add(SealNames.ID_HIGH, SealNames.endedLow(id.getLeastSignificantBits()));
+    SoughtIds(List<UUID> ids) {
+        halves = new long[4 * ids.size()];
+        for (UUID id : ids) {
+            add(id.getMostSignificantBits(), id.getLeastSignificantBits());
+            if (SealNames.isOfAName(id)) add(SealNames.ID_HIGH, SealNames.endedLow(id.getLeastSignificantBits()));
+        }
     }
 
     private void add(long high, long low) {
