@@ -27,12 +27,6 @@ public final class OfferedNames {
             this.number = number;
             this.naming = naming;
         }
-
-        /// An object's own costs a call into the JVM when it is first asked for.
-        @Override
-        public int hashCode() {
-            return Long.hashCode(number);
-        }
     }
 
     private final SequencedSet<Entry> unnamed = new LinkedHashSet<>();

@@ -61,12 +61,6 @@ abstract sealed class RowWalks implements Clearance permits Reservations, Lookou
             this.offer = offer;
         }
 
-        /// An object's own costs a call into the JVM when it is first asked for.
-        @Override
-        public int hashCode() {
-            return Long.hashCode(offer.number());
-        }
-
         UUID id() {
             return BookkeepingIds.ofReservation(offer.payment(), place);
         }

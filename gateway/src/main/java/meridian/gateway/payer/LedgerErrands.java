@@ -44,7 +44,7 @@ final class LedgerErrands {
         lots.add(want, payment, shard.loop().nanoTime());
     }
 
-    /// @return whether some have had their answers at once, and so may want more
+    /// Says whether some have had their answers at once, and so may want more
     boolean flush() {
         boolean hasAnswered = false;
         for (Lot lot : lots.drain()) {

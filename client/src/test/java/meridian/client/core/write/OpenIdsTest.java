@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import meridian.protocol.operation.AccountId;
@@ -61,7 +62,7 @@ class OpenIdsTest {
                 long handle = table.find(SealNames.ID_HIGH, low);
                 assertEquals(
                         open.stream()
-                                .filter(each -> names.get(each) == name)
+                                .filter(each -> Objects.equals(names.get(each), name))
                                 .findFirst()
                                 .orElse(null),
                         handle == OpenIds.ABSENT ? null : table.parcel(handle));
