@@ -7,15 +7,13 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
-import java.time.Instant;
-import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 import meridian.client.core.Gateway;
 import meridian.gateway.inbox.Delivery;
 import meridian.gateway.inbox.Tray;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.SystemVerdict;
+import meridian.gateway.iso.UsualTime;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Ticket;
 import meridian.gateway.store.Fate;
@@ -80,8 +78,7 @@ final class InboxJson {
             case Delivery.Offered(Ticket ticket, long amount, var account, String salt, Bytes xml) -> {
                 json.writeStringProperty("type", "pacs.008");
                 writePayment(ticket.payer(), ticket.id(), ticket.ref(), amount, account);
-                json.writeStringProperty(
-                        "deadline", Instant.ofEpochMilli(ticket.deadlineMs()).toString());
+                json.writeStringProperty("deadline", UsualTime.textOf(ticket.deadlineMs()));
                 json.writeStringProperty("salt", salt);
                 json.writeStringProperty("ticket", ticket.toString());
                 writeText("xml", xml.array());
@@ -110,7 +107,7 @@ final class InboxJson {
             json.writeNumberProperty("height", fate.height());
             json.writeNumberProperty("index", fate.index());
         }
-        byte[] report = Pacs002.bytesOf(List.of(), Stream.of(outcome.status()));
+        byte[] report = Pacs002.bytesOf(outcome.status());
         json.writeName("xml");
         json.writeUTF8String(report, 0, report.length);
     }

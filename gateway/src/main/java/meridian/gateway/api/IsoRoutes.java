@@ -1,6 +1,5 @@
 package meridian.gateway.api;
 
-import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -205,9 +204,7 @@ final class IsoRoutes {
     }
 
     static Response report(List<Document.Unhandled> unhandled, Stream<Pacs002.Entry> entries) {
-        var body = new ByteArrayOutputStream(1024);
-        Pacs002.write(body, unhandled, entries);
-        return Response.of(200, XML, body.toByteArray());
+        return Response.of(200, XML, Pacs002.bytesOf(unhandled, entries));
     }
 
     private static List<Instruction> instructionsOf(List<Payment> payments, Call call) {

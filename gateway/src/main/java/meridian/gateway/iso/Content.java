@@ -3,21 +3,19 @@ package meridian.gateway.iso;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import com.ctc.wstx.sr.BasicStreamReader;
 import java.math.BigDecimal;
 import java.security.MessageDigest;
 import java.text.Normalizer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.xml.XMLConstants;
-import javax.xml.stream.XMLStreamReader;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +47,11 @@ public final class Content {
     private static final ThreadLocal<@Nullable Content> SPARE = new ThreadLocal<>();
 
     private final MessageDigest digest = Sha256.newDigest();
-    private final ArrayDeque<ElementName> parents = new ArrayDeque<>();
+
+    /// The open elements, from the second place to `depth`.
+    private final ElementName[] parents = new ElementName[Pacs008.MAX_DEPTH + 2];
+
+    private int depth;
 
     /// That one, and then one for each era from the first token that differs between them.
     private final List<MessageDigest> digests = new ArrayList<>(List.of(digest));
@@ -57,6 +59,7 @@ public final class Content {
     private final TokenBuffer tokens = new TokenBuffer(digests);
 
     private final Meaning.Reader meaning = new Meaning.Reader();
+    private boolean readsMeaning;
 
     /// How many of the open elements are such.
     private int envelopes;
@@ -66,13 +69,16 @@ public final class Content {
     private boolean isAmount;
 
     private Content() {
+        parents[0] = ElementName.NONE;
         tokens.add(PURPOSE);
     }
 
-    static Content borrow() {
+    static Content borrow(boolean readsMeaning) {
         Content spare = SPARE.get();
         SPARE.set(null);
-        return spare == null ? new Content() : spare;
+        Content content = spare == null ? new Content() : spare;
+        content.readsMeaning = readsMeaning;
+        return content;
     }
 
     /// Call it only once all that was added has been finished, and never after a failure.
@@ -135,20 +141,28 @@ public final class Content {
     }
 
     /// The element at whose start the reader stands.
-    void open(XMLStreamReader xml) {
-        ElementName name = ElementName.of(xml.getLocalName());
-        ElementName parent = Objects.requireNonNullElse(parents.peek(), ElementName.NONE);
-        isReshaped |= parent.reshapedChildren.contains(name.written);
-        Versions.Renaming renaming = Versions.renaming(parent, name.written);
-        meaning.open(
-                renaming == null ? name.opening : ElementName.openingOf(renaming.after()),
-                envelopes > 0 || name.isMarkOfRecast);
-        if (renaming == null) tokens.add(name.opening);
-        else token('<', name.written, era -> renaming.in(Versions.ERAS.get(era)));
-        parents.push(name);
+    void open(ElementName name, BasicStreamReader xml) {
+        byte[] meant = name.opening;
+        if (name.mayDifferInVersions) meant = openInEachEra(name);
+        else tokens.add(meant);
+        if (readsMeaning) meaning.open(meant, envelopes > 0 || name.isMarkOfRecast);
+        parents[++depth] = name;
         count(name, 1);
         isAmount = false;
         if (xml.getAttributeCount() > 0) addAttributes(xml);
+    }
+
+    /// Returns its opening in the last.
+    private byte[] openInEachEra(ElementName name) {
+        ElementName parent = parents[depth];
+        isReshaped |= parent.reshapedChildren.contains(name.written);
+        Versions.Renaming renaming = Versions.renaming(parent, name.written);
+        if (renaming == null) {
+            tokens.add(name.opening);
+            return name.opening;
+        }
+        token('<', name.written, era -> renaming.in(Versions.ERAS.get(era)));
+        return ElementName.openingOf(renaming.after());
     }
 
     private void count(ElementName name, int change) {
@@ -156,31 +170,52 @@ public final class Content {
         if (name.isSupplement) supplements += change;
     }
 
-    private void addAttributes(XMLStreamReader xml) {
+    private void addAttributes(BasicStreamReader xml) {
+        if (xml.getAttributeCount() == 1) {
+            if (isContent(xml, 0)) addAttribute(xml.getAttributeLocalName(0), xml.getAttributeValue(0));
+            return;
+        }
         var attributes = new TreeMap<String, String>();
         for (int i = 0; i < xml.getAttributeCount(); i++) {
-            if (XMLConstants.W3C_XML_SCHEMA_INSTANCE_NS_URI.equals(xml.getAttributeNamespace(i))) continue;
-            attributes.merge(xml.getAttributeLocalName(i), xml.getAttributeValue(i), (a, b) -> a + " " + b);
+            if (isContent(xml, i))
+                attributes.merge(xml.getAttributeLocalName(i), xml.getAttributeValue(i), (a, b) -> a + " " + b);
         }
-        attributes.forEach((attribute, value) -> {
-            String text = attribute + "=" + normalised(value);
-            token('@', text);
-            meaning.token('@', text);
-        });
-        isAmount = attributes.containsKey("Ccy");
+        attributes.forEach(this::addAttribute);
+    }
+
+    private static boolean isContent(BasicStreamReader xml, int attribute) {
+        return !XMLConstants.W3C_XML_SCHEMA_INSTANCE_NS_URI.equals(xml.getAttributeNamespace(attribute));
+    }
+
+    private void addAttribute(String name, String value) {
+        String text = name + "=" + normalised(value);
+        token('@', text);
+        if (readsMeaning) meaning.token('@', text);
+        isAmount |= name.equals("Ccy");
     }
 
     /// Of the innermost open element.
-    void text(String written) {
-        String text = normalised(written);
-        if (text.isEmpty()) return;
-        ElementName element = parents.element();
+    ///
+    /// @return true only if it is normalised as it is, and has no control characters
+    boolean text(String written) {
+        ElementName element = parents[depth];
+        boolean isOnlyText = !isAmount && !element.isCompact && element.type == Spelling.Type.TEXT && supplements == 0;
+        int start = isOnlyText ? tokens.addIfNormal('=', written) : -1;
+        if (start < 0) value(element, normalised(written));
+        else if (readsMeaning) meaning.repeat(tokens, start);
+        return start >= 0;
+    }
+
+    private void value(ElementName element, String normalised) {
+        if (normalised.isEmpty()) return;
+        String text = normalised;
         if (isAmount && text.length() <= MAX_AMOUNT_CHARS && MessageReader.isDecimal(text)) {
             text = new BigDecimal(text).stripTrailingZeros().toPlainString();
         } else if (element.isCompact) {
             text = text.replace(" ", "").toUpperCase(Locale.ROOT);
         }
         token('=', text);
+        if (!readsMeaning) return;
         Spelling spelling = Spelling.of(element.type, text);
         boolean isOfAnotherSchema = spelling == null && !isAmount && supplements > 0;
         meaning.value(text, isOfAnotherSchema ? Spelling.ofUnknownType(text) : spelling);
@@ -188,14 +223,16 @@ public final class Content {
 
     void close() {
         tokens.begin('>');
-        meaning.close();
-        count(parents.pop(), -1);
+        if (readsMeaning) meaning.close();
+        count(parents[depth], -1);
+        // Its thread keeps it, and a name can be long.
+        parents[depth--] = ElementName.NONE;
         isAmount = false;
     }
 
-    /// Of the elements that were added since the last call, with no notes.
-    Meaning.Part finishMeaning() {
-        return meaning.finish();
+    /// Of the elements that were added since the last call, with no notes. Null unless it reads their meaning.
+    Meaning.@Nullable Part finishMeaning() {
+        return readsMeaning ? meaning.finish() : null;
     }
 
     /// Adds something that holds for the elements and is not among them.
@@ -270,6 +307,7 @@ public final class Content {
 
     /// A system on the way may have wrapped a line, or changed how an accent or a space is encoded.
     static String normalised(String text) {
+        if (text.isEmpty()) return text;
         char last = ' ';
         for (int i = 0; i < text.length(); i++) {
             char c = text.charAt(i);
@@ -291,9 +329,16 @@ public final class Content {
         return text;
     }
 
-    /// Form NFKC changes no text that has only these. The second range has most of Europe's accented letters.
+    /// Form NFKC changes no text that has only these.
     private static boolean isPlain(char c) {
-        return (c >= ' ' && c <= '~') || (c >= 'À' && c <= 'ı');
+        return (c >= ' ' && c <= '~') || isPlainBeyondAscii(c);
+    }
+
+    /// Most Latin, Greek, Cyrillic and Chinese letters, and the euro's sign.
+    static boolean isPlainBeyondAscii(char c) {
+        if (c <= 'ı') return c >= 'À';
+        if (c <= 'ž') return c != 'Ĳ' && c != 'ĳ' && c != 'Ŀ' && c != 'ŀ' && c != 'ŉ';
+        return (c >= 'Έ' && c <= 'ώ') || (c >= 'Ѐ' && c <= 'ѿ') || c == '€' || (c >= '一' && c <= '龥');
     }
 
     static String evenlySpaced(String text) {
@@ -308,6 +353,7 @@ public final class Content {
     }
 
     private static void requireShortRunsOfMarks(String text) {
+        if (text.length() <= MAX_MARKS_IN_A_ROW) return;
         int run = 0;
         for (int i = 0; i < text.length(); i += Character.charCount(text.codePointAt(i))) {
             run = isMark(text.codePointAt(i)) ? run + 1 : 0;

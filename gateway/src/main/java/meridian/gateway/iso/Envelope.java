@@ -1,8 +1,8 @@
 package meridian.gateway.iso;
 
 import static meridian.gateway.iso.Pacs008.NAME;
-import static meridian.gateway.iso.Pacs008.malformed;
 
+import com.ctc.wstx.sr.BasicStreamReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,7 +11,6 @@ import java.util.Set;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import meridian.gateway.iso.Document.Unhandled;
-import org.codehaus.stax2.XMLStreamReader2;
 import org.jspecify.annotations.Nullable;
 
 /// Walks through whatever surrounds a document's messages. It reads each pacs.008, and notes each other message.
@@ -38,23 +37,22 @@ final class Envelope {
     /// With which the standard's messages begin.
     private static final Set<String> HEADERS = Set.of("GrpHdr", "MsgHdr", "Assgnmt");
 
-    private final XMLStreamReader2 xml;
+    private final XmlInput xml;
     private final List<Message> messages = new ArrayList<>();
     private final List<Unhandled> unhandled = new ArrayList<>();
     private final List<Element> keptPayments = new ArrayList<>();
     private final List<Posted.Other> keptOthers = new ArrayList<>();
-    private final Map<@Nullable String, String> typesByNamespace = new HashMap<>();
-    private final boolean readsPayments;
+    private final Map<@Nullable String, String> typesByNamespace = new HashMap<>(4);
+    private final Reading reading;
     private int room;
     private int passedOver;
 
     /// What the business header before the next message says of it.
     private boolean isPossibleDuplicate;
 
-    /// @param readsPayments otherwise it only passes over a pacs.008, which a [Recorder] still keeps
-    Envelope(XMLStreamReader2 xml, int maxTransactions, boolean readsPayments) {
-        this.readsPayments = readsPayments;
-        this.xml = xml;
+    Envelope(BasicStreamReader parser, Reading reading, int maxTransactions) {
+        this.reading = reading;
+        xml = new XmlInput(parser, reading.keepsElements());
         room = maxTransactions;
     }
 
@@ -62,30 +60,28 @@ final class Envelope {
         return element.equals(Kind.PAYMENT.root) || TYPES_BY_ELEMENT.containsKey(element);
     }
 
-    /// It keeps the messages whole if it reads from a [Recorder].
     Posted read() throws XMLStreamException {
-        while (xml.hasNext()) {
+        while (xml.parser.hasNext()) {
             int event = xml.next();
-            if (event == XMLStreamConstants.DTD) throw malformed(xml.getLocation(), "a DOCTYPE is not allowed");
+            if (event == XMLStreamConstants.DTD) throw xml.malformed("a DOCTYPE is not allowed");
             if (event == XMLStreamConstants.START_ELEMENT) readElement("");
         }
         return new Posted(new Document(messages, unhandled), keptPayments, keptOthers);
     }
 
     private void readElement(String parent) throws XMLStreamException {
-        String name = xml.getLocalName();
+        String name = xml.name();
         String type = typeOfElement();
         if (name.equals("AppHdr")) {
             readBusinessHeader();
         } else if (!type.startsWith(NAME)) {
-            if (xml instanceof Recorder recorder)
-                keptOthers.add(new Posted.Other(type, recorder.keep(), isPossibleDuplicate));
+            if (xml.recorder != null) keptOthers.add(new Posted.Other(type, xml.recorder.keep(), isPossibleDuplicate));
             note(type, skip(1));
         } else if (name.equals("FIToFICstmrCdtTrf")) {
-            if (xml instanceof Recorder recorder) keptPayments.add(recorder.keep());
+            if (xml.recorder != null) keptPayments.add(xml.recorder.keep());
             readPayment();
         } else if (name.equals("CdtTrfTxInf")) {
-            throw malformed(xml.getLocation(), "this CdtTrfTxInf is in no pacs.008 (FIToFICstmrCdtTrf)");
+            throw xml.malformed("this CdtTrfTxInf is in no pacs.008 (FIToFICstmrCdtTrf)");
         } else {
             readChildren(name, parent);
         }
@@ -93,8 +89,8 @@ final class Envelope {
     }
 
     private void readPayment() throws XMLStreamException {
-        if (readsPayments) {
-            messages.add(new MessageReader(xml, room, isPossibleDuplicate).read());
+        if (reading != Reading.ELEMENTS) {
+            messages.add(new MessageReader(xml, reading, room, isPossibleDuplicate).read());
             room -= messages.getLast().transactions().size();
         } else {
             xml.skipElement();
@@ -112,9 +108,9 @@ final class Envelope {
         int foundBefore = found();
         String first = "";
         String id = NO_ID;
-        while (nextChild()) {
-            boolean isHeader = first.isEmpty() && HEADERS.contains(xml.getLocalName());
-            if (first.isEmpty()) first = xml.getLocalName();
+        while (xml.nextChild()) {
+            boolean isHeader = first.isEmpty() && HEADERS.contains(xml.name());
+            if (first.isEmpty()) first = xml.name();
             if (isHeader && (first.equals("Assgnmt") || parent.equals(DOCUMENT))) {
                 note(name, skip(2));
                 return;
@@ -127,17 +123,10 @@ final class Envelope {
         else if (name.equals(DOCUMENT) && !first.isEmpty()) note(first, NO_ID);
     }
 
-    private boolean nextChild() throws XMLStreamException {
-        for (int event = xml.next(); event != XMLStreamConstants.END_ELEMENT; event = xml.next()) {
-            if (event == XMLStreamConstants.START_ELEMENT) return true;
-        }
-        return false;
-    }
-
     private void readBusinessHeader() throws XMLStreamException {
         isPossibleDuplicate = false;
-        while (nextChild()) {
-            switch (xml.getLocalName()) {
+        while (xml.nextChild()) {
+            switch (xml.name()) {
                 case "PssblDplct" -> isPossibleDuplicate |= text().matches("(?i)true|1");
                 case "CpyDplct" -> isPossibleDuplicate |= text().matches("(?i)DUPL|CODU|COPY");
                 default -> xml.skipElement();
@@ -151,7 +140,7 @@ final class Envelope {
         for (int event = xml.next(); event != XMLStreamConstants.END_ELEMENT; event = xml.next()) {
             if (event == XMLStreamConstants.START_ELEMENT) xml.skipElement();
             else if (event == XMLStreamConstants.CHARACTERS || event == XMLStreamConstants.CDATA)
-                text.append(xml.getText());
+                text.append(xml.parser.getText());
         }
         return text.toString().strip();
     }
@@ -171,8 +160,8 @@ final class Envelope {
             if (event == XMLStreamConstants.START_ELEMENT) depth++;
             else if (event == XMLStreamConstants.END_ELEMENT) depth--;
             else if (event == XMLStreamConstants.CHARACTERS && isInId)
-                id = xml.getText().strip();
-            isInId = id.isEmpty() && xml.isStartElement() && IDS.contains(xml.getLocalName());
+                id = xml.parser.getText().strip();
+            isInId = id.isEmpty() && event == XMLStreamConstants.START_ELEMENT && IDS.contains(xml.name());
         }
         return fits(id) ? id : NO_ID;
     }
@@ -183,10 +172,10 @@ final class Envelope {
 
     /// An envelope's elements count as pacs.008, so that the search goes on inside them.
     private String typeOfElement() {
-        String type = typeIn(xml.getNamespaceURI());
-        String byName = TYPES_BY_ELEMENT.get(xml.getLocalName());
+        String type = typeIn(xml.parser.getNamespaceURI());
+        String byName = TYPES_BY_ELEMENT.get(xml.name());
         if (byName == null || !type.startsWith(NAME)) return type;
-        String ofChildren = typeIn(xml.getNamespaceURI(""));
+        String ofChildren = typeIn(xml.parser.getNamespaceURI(""));
         return ofChildren.startsWith(byName) ? ofChildren : byName;
     }
 

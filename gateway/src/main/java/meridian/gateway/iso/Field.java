@@ -1,8 +1,7 @@
 package meridian.gateway.iso;
 
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// Every element of a pacs.008 that is acted on, by its whole path. Names such as `Id` and `BICFI` recur all over a
@@ -38,17 +37,38 @@ enum Field {
 
     /// An element on the way to a field, or to one of the [RouteTerms].
     static final class Step {
-        final Map<String, Step> children = new HashMap<>();
+        private ElementName[] names = {};
+        private Step[] children = {};
 
         @Nullable
         Field field;
 
         RouteTerms.@Nullable Term term;
 
-        private Step at(String path) {
+        @Nullable
+        Step child(ElementName name) {
+            for (int i = 0; i < names.length; i++) {
+                if (names[i] == name) return children[i];
+            }
+            return null;
+        }
+
+        /// It is added if it is new.
+        Step at(String path) {
             Step step = this;
-            for (String name : path.split("/", -1)) step = step.children.computeIfAbsent(name, _ -> new Step());
+            for (String name : path.split("/", -1)) step = step.at(ElementName.usual(name));
             return step;
+        }
+
+        private Step at(ElementName name) {
+            Step known = child(name);
+            if (known != null) return known;
+            int last = names.length;
+            names = Arrays.copyOf(names, last + 1);
+            children = Arrays.copyOf(children, last + 1);
+            names[last] = name;
+            children[last] = new Step();
+            return children[last];
         }
     }
 

@@ -3,7 +3,6 @@ package meridian.gateway.iso;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
-import java.util.ArrayDeque;
 import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
@@ -44,33 +43,41 @@ public record Meaning(long outline, long times) {
 
     /// Takes the tokens of a [Content].
     static final class Reader {
+        private static final Hash NO_TIMES = Sha256.finish(Sha256.newDigest());
+
         private final MessageDigest outline = Sha256.newDigest();
         private final MessageDigest times = Sha256.newDigest();
         private final TokenBuffer tokens = new TokenBuffer(List.of(outline));
-        /// The openings of the open elements that have held nothing so far, the outermost first.
-        private final ArrayDeque<byte[]> empty = new ArrayDeque<>();
 
+        /// Where the openings begin of the open elements that have held nothing so far, the outermost first.
+        private final int[] emptyFrom = new int[Pacs008.MAX_DEPTH + 1];
+
+        private int empty;
         private boolean hasSpellings;
 
         /// One that holds nothing is left out, since systems add and drop those.
         ///
         /// @param countsIfEmpty whether it says something just by being there
         void open(byte[] opening, boolean countsIfEmpty) {
-            empty.addLast(opening);
-            if (countsIfEmpty) addOpenings();
+            emptyFrom[empty] = tokens.size;
+            empty = countsIfEmpty ? 0 : empty + 1;
+            tokens.add(opening);
         }
 
         void close() {
-            if (empty.pollLast() == null) tokens.begin('>');
+            if (empty > 0) tokens.size = emptyFrom[--empty];
+            else tokens.begin('>');
         }
 
         void token(char kind, String text) {
-            addOpenings();
+            empty = 0;
             tokens.begin(kind).add(text);
         }
 
-        private void addOpenings() {
-            while (!empty.isEmpty()) tokens.add(empty.removeFirst());
+        /// The content's last token, which begins there, is one of this too.
+        void repeat(TokenBuffer ofContent, int from) {
+            empty = 0;
+            tokens.addEndOf(ofContent, from);
         }
 
         /// @param spelling null if it is only text
@@ -87,7 +94,7 @@ public record Meaning(long outline, long times) {
         /// Of all that was added since the last call.
         Part finish() {
             tokens.flush();
-            var part = new Part(Sha256.finish(outline), Sha256.finish(times), hasSpellings);
+            var part = new Part(Sha256.finish(outline), hasSpellings ? Sha256.finish(times) : NO_TIMES, hasSpellings);
             hasSpellings = false;
             return part;
         }

@@ -1,9 +1,9 @@
 package meridian.gateway.iso;
 
+import com.ctc.wstx.sr.BasicStreamReader;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.EnumMap;
-import java.util.EnumSet;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,14 +20,13 @@ import meridian.gateway.iso.Message.Transaction;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.Vocabulary;
 import meridian.protocol.crypto.Hash;
-import org.codehaus.stax2.XMLStreamReader2;
 import org.jspecify.annotations.Nullable;
 
 /// Reads one `FIToFICstmrCdtTrf` element. It keeps each [Field], and of all else only the [Content].
 final class MessageReader {
-    private static final Set<Field> OF_TRANSACTION = EnumSet.range(Field.INSTRUCTION_ID, Field.CREDITOR_ACCOUNT);
-    private static final Step HEADER = Objects.requireNonNull(Field.MESSAGE.children.get("GrpHdr"));
-    private static final Step TRANSACTION = Objects.requireNonNull(Field.MESSAGE.children.get("CdtTrfTxInf"));
+    private static final int FIELDS = Field.values().length;
+    private static final Step HEADER = Field.MESSAGE.at("GrpHdr");
+    private static final Step TRANSACTION = Field.MESSAGE.at("CdtTrfTxInf");
 
     /// The parts of a header that speak of its transactions. The rest speaks of the message, and may change in a
     /// resend.
@@ -35,20 +34,24 @@ final class MessageReader {
 
     private static final int DATE_LENGTH = "2027-01-06".length();
 
-    private final XMLStreamReader2 xml;
+    private final XmlInput xml;
+    private final BasicStreamReader parser;
     private final int maxTransactions;
     private final boolean isFlagged;
-    private final Map<Field, String> values = new EnumMap<>(Field.class);
+
+    /// By the ordinal of each [Field].
+    private final @Nullable String[] values = new String[FIELDS];
+
     private final Map<String, List<Integer>> placesByIdentifiers = new HashMap<>();
     private final List<Transaction> transactions = new ArrayList<>();
     private final List<Content.Hashes> formerContents = new ArrayList<>();
     private final Map<Hash, Integer> timesRepeated = new HashMap<>();
     private final Set<Long> outlines = new HashSet<>();
-    private final Content content = Content.borrow();
+    private final Content content;
     private final RouteTerms terms = new RouteTerms();
 
     /// The text since the last tag. The builder has it only if it came in several pieces.
-    private String characters = "";
+    private @Nullable String characters;
 
     private @Nullable StringBuilder pieces;
     private String version = "";
@@ -58,9 +61,11 @@ final class MessageReader {
     private boolean isRecast;
 
     /// @param isFlagged whether its business header calls it a duplicate, or a possible one
-    MessageReader(XMLStreamReader2 xml, int maxTransactions, boolean isFlagged) {
+    MessageReader(XmlInput xml, Reading reading, int maxTransactions, boolean isFlagged) {
         this.isFlagged = isFlagged;
         this.xml = xml;
+        parser = xml.parser;
+        content = Content.borrow(reading != Reading.OFFER);
         this.maxTransactions = maxTransactions;
     }
 
@@ -89,10 +94,10 @@ final class MessageReader {
     }
 
     Message read() throws XMLStreamException {
-        while (nextChild()) {
+        while (xml.nextChild()) {
             // In a clearing file the element itself may be the envelope's, and only its children name the version.
             if (version.isEmpty()) version = Pacs008.versionOf(xml);
-            switch (xml.getLocalName()) {
+            switch (xml.name()) {
                 case "GrpHdr" -> readHeader();
                 case "CdtTrfTxInf" -> readTransaction();
                 default -> xml.skipElement();
@@ -105,82 +110,77 @@ final class MessageReader {
         BigDecimal sum = BigDecimal.ZERO;
         for (Transaction each : transactions) sum = sum.add(each.amount());
         boolean totalsAgree = agrees(Field.CONTROL_SUM, sum) && agrees(Field.TOTAL, sum);
-        placesByIdentifiers.values().forEach(this::bindTwins);
+        if (transactions.size() > 1) placesByIdentifiers.values().forEach(this::bindTwins);
         content.giveBack();
         return new Message(version, required(Field.MESSAGE_ID), totalsAgree, transactions);
     }
 
-    private boolean nextChild() throws XMLStreamException {
-        for (int event = xml.next(); event != XMLStreamConstants.END_ELEMENT; event = xml.next()) {
-            if (event == XMLStreamConstants.START_ELEMENT) return true;
-        }
-        return false;
-    }
-
     private void readHeader() throws XMLStreamException {
         if (sharedTerms != null) throw malformed("GrpHdr is given twice");
-        while (nextChild()) {
-            readElement(HEADER.children.get(xml.getLocalName()), SHARED_TERMS.contains(xml.getLocalName()));
+        while (xml.nextChild()) {
+            ElementName name = ElementName.of(xml.name());
+            readElement(name, HEADER.child(name), SHARED_TERMS.contains(name.written));
         }
         sharedTerms = content.finish();
         sharedMeaning = content.finishMeaning();
     }
 
     /// Reads the element at whose start the reader stands.
-    private void readElement(@Nullable Step step, boolean isContent) throws XMLStreamException {
+    private void readElement(ElementName name, @Nullable Step step, boolean isContent) throws XMLStreamException {
         Field field = step == null ? null : step.field;
-        if (field == Field.AMOUNT) currency = Objects.requireNonNullElse(xml.getAttributeValue(null, "Ccy"), "");
-        if (isContent) content.open(xml);
+        if (field == Field.AMOUNT) currency = Objects.requireNonNullElse(parser.getAttributeValue(null, "Ccy"), "");
+        if (isContent) content.open(name, parser);
         for (int event = xml.next(); event != XMLStreamConstants.END_ELEMENT; event = xml.next()) {
             if (event == XMLStreamConstants.CHARACTERS || event == XMLStreamConstants.CDATA) {
                 addText();
             } else if (event == XMLStreamConstants.START_ELEMENT) {
                 if (field != null) throw malformed(field.path() + " holds an element, and not just text");
-                if (TRANSACTION.equals(step) && !isRecast && Recast.MARKS.contains(xml.getLocalName()))
-                    throw malformed("a CdtTrfTxInf holds a " + xml.getLocalName() + ", which is no part of a pacs.008");
-                takeText(isContent);
-                Step child = step == null ? null : step.children.get(xml.getLocalName());
-                readElement(child, isContent && (child == null || child.field != Field.DATE));
+                ElementName childName = ElementName.of(parser.getLocalName());
+                if (childName.isMarkOfRecast && TRANSACTION.equals(step) && !isRecast)
+                    throw malformed("a CdtTrfTxInf holds a " + childName.written + ", which is no part of a pacs.008");
+                if (characters != null) endText(null, isContent);
+                Step child = step == null ? null : step.child(childName);
+                readElement(childName, child, isContent && (child == null || child.field != Field.DATE));
             }
         }
-        String text = takeText(isContent);
+        if (characters != null || field != null) endText(step, isContent);
         if (isContent) content.close();
-        if (field != null) keep(field, text.strip());
-        if (step != null && step.term != null) terms.keep(step.term, text);
     }
 
     private void addText() {
-        if (characters.isEmpty()) {
-            if (!xml.isWhiteSpace()) characters = xml.getText();
+        if (characters == null) {
+            if (!parser.isWhiteSpace()) characters = parser.getText();
         } else {
             if (pieces == null) pieces = new StringBuilder(characters);
-            pieces.append(xml.getTextCharacters(), xml.getTextStart(), xml.getTextLength());
+            pieces.append(parser.getTextCharacters(), parser.getTextStart(), parser.getTextLength());
         }
     }
 
-    private String takeText(boolean isContent) {
-        if (characters.isEmpty()) return "";
-        String text = pieces == null ? characters : pieces.toString();
-        characters = "";
+    /// @param step of the element that ends with it
+    private void endText(@Nullable Step step, boolean isContent) {
+        String text = pieces != null ? pieces.toString() : characters == null ? "" : characters;
+        characters = null;
         pieces = null;
-        if (isContent) content.text(text);
-        return text;
+        boolean isNormal = isContent && content.text(text);
+        if (step == null) return;
+        if (step.field != null) keep(step.field, isNormal ? text : text.strip(), isNormal);
+        if (step.term != null) terms.keep(step.term, isNormal ? text : Content.normalised(text));
     }
 
-    private void keep(Field field, String value) {
-        if (value.codePointCount(0, value.length()) > field.maxLength) {
+    private void keep(Field field, String value, boolean isNormal) {
+        if (value.length() > field.maxLength && value.codePointCount(0, value.length()) > field.maxLength) {
             throw malformed(field.path() + " is longer than " + field.maxLength + " characters");
         }
-        if (Element.hasControls(value)) throw malformed(field.path() + " has a control character");
-        if (values.put(field, value) != null) throw malformed(field.path() + " is given twice");
+        if (!isNormal && Element.hasControls(value)) throw malformed(field.path() + " has a control character");
+        if (has(field)) throw malformed(field.path() + " is given twice");
+        values[field.ordinal()] = value;
     }
 
     private void readTransaction() throws XMLStreamException {
-        if (sharedTerms == null || sharedMeaning == null)
-            throw malformed("GrpHdr is missing before the first CdtTrfTxInf");
+        if (sharedTerms == null) throw malformed("GrpHdr is missing before the first CdtTrfTxInf");
         if (transactions.size() == maxTransactions) throw Pacs008.tooMany();
-        readElement(TRANSACTION, true);
-        String date = values.getOrDefault(Field.DATE, text(Field.GROUP_DATE));
+        readElement(ElementName.of(xml.name()), TRANSACTION, true);
+        String date = text(has(Field.DATE) ? Field.DATE : Field.GROUP_DATE);
         var references = new References(
                 text(Field.INSTRUCTION_ID), text(Field.END_TO_END_ID), text(Field.TRANSACTION_ID), text(Field.UETR));
         BigDecimal amount = decimal(Field.AMOUNT);
@@ -200,12 +200,16 @@ final class MessageReader {
                 isFlagged);
         Meaning.Part body = content.finishMeaning();
         content.note(List.of(sharedTerms), "");
-        ZonedDates dates = body.hasSpellings() || sharedMeaning.hasSpellings() ? null : zonedDatesOf(identity);
+        ZonedDates dates = null;
+        List<Meaning> meanings = List.of();
+        if (sharedMeaning != null && body != null) {
+            if (!body.hasSpellings() && !sharedMeaning.hasSpellings()) dates = zonedDatesOf(identity);
+            meanings = Meaning.allOf(sharedMeaning, body, identity);
+            // Its like earlier in the message is no original of it.
+            if (!outlines.add(meanings.getFirst().outline())) meanings = List.of();
+        }
         Content.Hashes present = finishContent(identity);
         Content.Hashes former = formerContents.getLast();
-        List<Meaning> meanings = Meaning.allOf(sharedMeaning, body, identity);
-        // Its like earlier in the message is no original of it.
-        if (!meanings.isEmpty() && !outlines.add(meanings.getFirst().outline())) meanings = List.of();
         Variants variants = present.variants(version);
         transactions.add(new Transaction(
                 identity,
@@ -238,7 +242,7 @@ final class MessageReader {
                         Field.CREDITOR_IBAN,
                         Field.CREDITOR_ACCOUNT),
                 route));
-        OF_TRANSACTION.forEach(values::remove);
+        Arrays.fill(values, Field.INSTRUCTION_ID.ordinal(), FIELDS, null);
     }
 
     /// Not for a pacs.009 or a return, whose `ACSC` also says that its message is saved, which a short seal leaves
@@ -318,7 +322,7 @@ final class MessageReader {
     }
 
     private boolean agrees(Field total, BigDecimal sum) {
-        return !values.containsKey(total) || decimal(total).compareTo(sum) == 0;
+        return !has(total) || decimal(total).compareTo(sum) == 0;
     }
 
     private BigDecimal decimal(Field field) {
@@ -333,10 +337,15 @@ final class MessageReader {
     }
 
     private String text(Field field) {
-        return values.getOrDefault(field, "");
+        String text = values[field.ordinal()];
+        return text == null ? "" : text;
+    }
+
+    private boolean has(Field field) {
+        return values[field.ordinal()] != null;
     }
 
     private Invalid malformed(String cause) {
-        return Pacs008.malformed(xml.getLocation(), cause);
+        return xml.malformed(cause);
     }
 }

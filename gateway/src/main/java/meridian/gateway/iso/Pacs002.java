@@ -2,7 +2,6 @@ package meridian.gateway.iso;
 
 import java.io.OutputStream;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -10,14 +9,35 @@ import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.gateway.iso.Document.Unhandled;
 import meridian.gateway.iso.Message.References;
+import meridian.gateway.iso.XmlOutput.Tags;
 import org.jspecify.annotations.Nullable;
 
 /// Writes the status report, pacs.002.001.10, for the transactions of one document.
 public final class Pacs002 {
     private static final Verdict NOT_HANDLED = Verdict.pending("not_handled");
-    private static final String[] REASON = {"Rsn", "Cd"};
-    private static final String[] CERTIFICATE = {"SplmtryData", "Envlp", "Crt"};
-    private static final String[] PAYEE_VERDICT = {"SplmtryData", "Envlp", "Vrdct"};
+    private static final String VERSION = "pacs.002.001.10";
+    private static final String NAMESPACE = XmlOutput.namespaceOf(VERSION);
+    private static final Tags REPORT = new Tags("FIToFIPmtStsRpt");
+    private static final Tags HEADER = new Tags("GrpHdr");
+    private static final Tags OWN_ID = new Tags("MsgId");
+    private static final Tags CREATED = new Tags("CreDtTm");
+    private static final Tags STATUS = new Tags("TxInfAndSts");
+    private static final Tags STATUS_ID = new Tags("StsId");
+    private static final Tags GROUP = new Tags("OrgnlGrpInf");
+    private static final Tags MESSAGE_ID = new Tags("OrgnlMsgId");
+    private static final Tags MESSAGE_TYPE = new Tags("OrgnlMsgNmId");
+    private static final Tags INSTRUCTION_ID = new Tags("OrgnlInstrId");
+    private static final Tags END_TO_END_ID = new Tags("OrgnlEndToEndId");
+    private static final Tags TRANSACTION_ID = new Tags("OrgnlTxId");
+    private static final Tags UETR = new Tags("OrgnlUETR");
+    private static final Tags CODE = new Tags("TxSts");
+    private static final Tags REASONS = new Tags("StsRsnInf");
+    private static final Tags NOTE = new Tags("AddtlInf");
+    private static final Tags SERVICER_REF = new Tags("AcctSvcrRef");
+    private static final Tags POSITION = new Tags("ClrSysRef");
+    private static final Tags REASON = new Tags("Rsn", "Cd");
+    private static final Tags CERTIFICATE = new Tags("SplmtryData", "Envlp", "Crt");
+    private static final Tags PAYEE_VERDICT = new Tags("SplmtryData", "Envlp", "Vrdct");
     private static final String ONLY_STORED_FIELDS =
             "This id was paid earlier, with these accounts and this amount. The ledger holds no more to compare.";
 
@@ -101,57 +121,68 @@ public final class Pacs002 {
     }
 
     public static byte[] bytesOf(List<Unhandled> unhandled, Stream<Entry> entries) {
-        var out = new Gathered();
-        write(out, unhandled, entries);
-        return out.finish();
+        XmlOutput xml = begin(XmlOutput.inMemory(NAMESPACE), unhandled);
+        entries.forEachOrdered(entry -> writeStatus(xml.newLine(), entry));
+        return xml.newLine().toBytes();
+    }
+
+    public static byte[] bytesOf(Entry entry) {
+        XmlOutput xml = begin(XmlOutput.inMemory(NAMESPACE), List.of());
+        writeStatus(xml.newLine(), entry);
+        return xml.newLine().toBytes();
     }
 
     public static void write(OutputStream out, List<Unhandled> unhandled, Stream<Entry> entries) {
-        var xml = new XmlOutput(out, "pacs.002.001.10").open("FIToFIPmtStsRpt");
-        xml.open("GrpHdr")
-                .text("MsgId", Ids.compact(UUID.randomUUID()))
-                .text("CreDtTm", Instant.now().truncatedTo(ChronoUnit.MILLIS).toString())
-                .close();
-        unhandled.forEach(message -> writeUnhandled(xml.newLine(), message));
+        XmlOutput xml = begin(new XmlOutput(out, VERSION), unhandled);
         entries.forEachOrdered(entry -> writeStatus(xml.newLine(), entry));
         xml.newLine().finish();
+    }
+
+    private static XmlOutput begin(XmlOutput xml, List<Unhandled> unhandled) {
+        xml.open(REPORT)
+                .open(HEADER)
+                .text(OWN_ID, Ids.compact(UUID.randomUUID()))
+                .text(CREATED, UsualTime.textOf(Instant.now().toEpochMilli()))
+                .close();
+        for (Unhandled message : unhandled) writeUnhandled(xml.newLine(), message);
+        return xml;
     }
 
     /// Nothing is known of it, and it may have paid when it was sent alone.
     private static void writeUnhandled(XmlOutput xml, Unhandled message) {
         xml.open("OrgnlGrpInfAndSts")
-                .text("OrgnlMsgId", message.id())
-                .text("OrgnlMsgNmId", message.type())
+                .text(MESSAGE_ID, message.id())
+                .text(MESSAGE_TYPE, message.type())
                 .text("GrpSts", NOT_HANDLED.status());
-        xml.open("StsRsnInf").text("AddtlInf", NOT_HANDLED.detail()).close().close();
+        xml.open(REASONS).text(NOTE, NOT_HANDLED.detail()).close().close();
     }
 
     private static void writeStatus(XmlOutput xml, Entry entry) {
         References original = entry.original;
         Verdict verdict = entry.verdict;
-        xml.open("TxInfAndSts").text("StsId", entry.id == null ? "" : Ids.compact(entry.id));
+        xml.open(STATUS).text(STATUS_ID, entry.id == null ? "" : Ids.compact(entry.id));
         if (!entry.messageId.isEmpty()) {
-            xml.open("OrgnlGrpInf")
-                    .text("OrgnlMsgId", entry.messageId)
-                    .text("OrgnlMsgNmId", entry.messageType)
+            xml.open(GROUP)
+                    .text(MESSAGE_ID, entry.messageId)
+                    .text(MESSAGE_TYPE, entry.messageType)
                     .close();
         }
-        xml.text("OrgnlInstrId", original.instruction())
-                .text("OrgnlEndToEndId", original.endToEnd())
-                .text("OrgnlTxId", original.transaction())
-                .text("OrgnlUETR", original.uetr().isEmpty() ? "" : Ids.uetr(UUID.fromString(original.uetr())))
-                .text("TxSts", verdict.status());
+        xml.text(INSTRUCTION_ID, original.instruction())
+                .text(END_TO_END_ID, original.endToEnd())
+                .text(TRANSACTION_ID, original.transaction())
+                .text(UETR, original.uetr().isEmpty() ? "" : Ids.uetr(UUID.fromString(original.uetr())))
+                .text(CODE, verdict.status());
         if (!verdict.detail().isEmpty()) {
-            xml.open("StsRsnInf");
-            if (!verdict.code().isEmpty()) xml.nested(REASON, verdict.code());
-            xml.text("AddtlInf", verdict.detail());
-            for (String note : entry.notes) xml.text("AddtlInf", note);
+            xml.open(REASONS);
+            xml.text(REASON, verdict.code());
+            xml.text(NOTE, verdict.detail());
+            for (String note : entry.notes) xml.text(NOTE, note);
             xml.close();
         }
-        xml.text("AcctSvcrRef", entry.servicerRef);
-        if (entry.height > 0) xml.text("ClrSysRef", Ids.position(entry.height, entry.index));
-        if (!entry.certificate.isEmpty()) xml.nested(CERTIFICATE, entry.certificate);
-        if (!entry.payeeVerdict.isEmpty()) xml.nested(PAYEE_VERDICT, entry.payeeVerdict);
+        xml.text(SERVICER_REF, entry.servicerRef);
+        if (entry.height > 0) xml.text(POSITION, Ids.position(entry.height, entry.index));
+        xml.text(CERTIFICATE, entry.certificate);
+        xml.text(PAYEE_VERDICT, entry.payeeVerdict);
         xml.close();
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ctc.wstx.api.ReaderConfig;
 import com.ctc.wstx.api.WstxInputProperties;
+import com.ctc.wstx.sr.BasicStreamReader;
 import com.ctc.wstx.stax.WstxInputFactory;
 import com.ctc.wstx.util.SymbolTable;
 import java.io.ByteArrayInputStream;
@@ -12,7 +13,6 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -24,7 +24,6 @@ import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import meridian.gateway.json.Invalid;
-import org.codehaus.stax2.XMLStreamReader2;
 import org.jspecify.annotations.Nullable;
 
 /// Finds every pacs.008 in a document, whatever its version and envelope, in one streaming pass.
@@ -32,6 +31,7 @@ public final class Pacs008 {
     private static final String MALFORMED = "malformed_message";
     static final String IN_UTF_8 = "application/xml; charset=utf-8";
     static final String NAME = "pacs.008";
+    static final int MAX_DEPTH = 100;
     private static final Pattern MESSAGE_TYPE = Pattern.compile("[a-z]{4}\\.[0-9]{3}\\.[0-9]{3}\\.[0-9]{2}");
     private static final Pattern CHARSET =
             Pattern.compile(";\\s*charset\\s*=\\s*\"?([^\\s\";]+)", Pattern.CASE_INSENSITIVE);
@@ -59,40 +59,36 @@ public final class Pacs008 {
     public static Document read(InputStream document, int maxTransactions) {
         var bytes = new Encoding(document);
         return paymentsOf(read(
-                bytes, declared -> bytes.requireClear(declared, null, new byte[0]), envelope(maxTransactions, false)));
+                bytes, declared -> bytes.requireClear(declared, null, new byte[0]), Reading.PAYMENTS, maxTransactions));
     }
 
     /// The same for the body of a request.
     public static Document read(byte[] body, @Nullable String contentType, int maxTransactions) {
-        return paymentsOf(read(body, contentType, maxTransactions, false));
+        return paymentsOf(read(body, contentType, maxTransactions, Reading.PAYMENTS));
     }
 
-    static Posted read(byte[] body, @Nullable String contentType, int maxTransactions, boolean keeps) {
+    static Posted read(byte[] body, @Nullable String contentType, int maxTransactions, Reading reading) {
         Consumer<String> check = declared -> {
             if (Encoding.isClear(declared)) return;
             Matcher charset = CHARSET.matcher(Objects.requireNonNullElse(contentType, ""));
             Encoding.of(body).requireClear(declared, charset.find() ? charset.group(1) : null, body);
         };
-        return read(new ByteArrayInputStream(body), check, envelope(maxTransactions, keeps));
+        return read(new ByteArrayInputStream(body), check, reading, maxTransactions);
     }
 
     /// Only the elements of a message that has been checked before, which is far cheaper.
     static Posted keepOnly(byte[] checked) {
-        return read(new ByteArrayInputStream(checked), _ -> {}, xml -> new Envelope(new Recorder(xml), 1, false));
-    }
-
-    private static Function<XMLStreamReader2, Envelope> envelope(int maxTransactions, boolean keeps) {
-        return xml -> new Envelope(keeps ? new Recorder(xml) : new ShortNamespaces(xml), maxTransactions, true);
+        return read(new ByteArrayInputStream(checked), _ -> {}, Reading.ELEMENTS, 1);
     }
 
     /// @param encodingCheck is given the encoding in which it was read, at the end
     private static Posted read(
-            InputStream bytes, Consumer<String> encodingCheck, Function<XMLStreamReader2, Envelope> envelope) {
+            InputStream bytes, Consumer<String> encodingCheck, Reading reading, int maxTransactions) {
         try {
-            var xml = (XMLStreamReader2) PARSERS.createXMLStreamReader(bytes);
+            var xml = (BasicStreamReader) PARSERS.createXMLStreamReader(bytes);
             try {
                 String declared = xml.getEncoding();
-                Posted read = envelope.apply(xml).read();
+                Posted read = new Envelope(xml, reading, maxTransactions).read();
                 encodingCheck.accept(declared);
                 return read;
             } finally {
@@ -107,7 +103,7 @@ public final class Pacs008 {
 
     /// The same for a document that need hold no pacs.008, and whose messages are wanted whole.
     public static Posted readAndKeep(byte[] body, @Nullable String contentType, int maxTransactions) {
-        return SharedParts.requireBounded(read(body, contentType, maxTransactions, true));
+        return SharedParts.requireBounded(read(body, contentType, maxTransactions, Reading.ALL));
     }
 
     /// Whether a document's first message is a pacs.002. It reads no further than that one's start.
@@ -156,11 +152,12 @@ public final class Pacs008 {
     /// Reads what [Recast] has written.
     static Message readRecast(byte[] document, boolean isFlagged) {
         try {
-            var xml = (XMLStreamReader2) PARSERS.createXMLStreamReader(new ByteArrayInputStream(document));
+            var xml = (BasicStreamReader) PARSERS.createXMLStreamReader(new ByteArrayInputStream(document));
             try {
                 xml.nextTag();
                 xml.nextTag();
-                return new MessageReader(xml, Integer.MAX_VALUE, isFlagged).readRecast();
+                return new MessageReader(new XmlInput(xml, false), Reading.PAYMENTS, Integer.MAX_VALUE, isFlagged)
+                        .readRecast();
             } finally {
                 xml.close();
             }
@@ -180,10 +177,10 @@ public final class Pacs008 {
     }
 
     /// Of an element inside a pacs.008.
-    static String versionOf(XMLStreamReader2 xml) {
-        String type = typeIn(xml.getNamespaceURI());
+    static String versionOf(XmlInput xml) {
+        String type = typeIn(xml.parser.getNamespaceURI());
         if (type.startsWith(NAME)) return type;
-        throw malformed(xml.getLocation(), "this is a " + type + ", not a pacs.008");
+        throw xml.malformed("this is a " + type + ", not a pacs.008");
     }
 
     static String typeIn(@Nullable String namespace) {
@@ -213,21 +210,18 @@ public final class Pacs008 {
 
             @Override
             public ReaderConfig createPrivateConfig() {
-                return getConfig()
-                        .createNonShared(
-                                new DocumentNames(super.createPrivateConfig().getSymbols()));
+                return getConfig().createNonShared(new DocumentNames());
             }
         };
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
-        factory.setProperty(WstxInputProperties.P_MAX_ELEMENT_DEPTH, 100);
+        factory.setProperty(WstxInputProperties.P_MAX_ELEMENT_DEPTH, MAX_DEPTH);
         // Those of one element, and the prefixes in force, are searched in turn.
         factory.setProperty(WstxInputProperties.P_MAX_ATTRIBUTES_PER_ELEMENT, 100);
         factory.setProperty(WstxInputProperties.P_MAX_TEXT_LENGTH, 1 << 20);
         factory.getConfig().doInternNsURIs(false);
         // Lazy parsing would report some errors later, and as unchecked exceptions.
         factory.getConfig().doParseLazily(false);
-        for (String name : ElementName.USUAL) factory.addSymbol(name);
         return factory;
     }
 }

@@ -49,7 +49,16 @@ public record Posted(Document document, List<Element> payments, List<Other> othe
     ///
     /// @throws Invalid naming the cause
     public static Posted ofLetter(Bytes xml) {
-        Posted passed = Pacs008.read(xml.array(), Pacs008.IN_UTF_8, 1, false);
+        return ofLetter(xml, Reading.PAYMENTS);
+    }
+
+    /// The same for the payee's bank, which needs no [Meaning].
+    public static Posted ofOffer(Bytes xml) {
+        return ofLetter(xml, Reading.OFFER);
+    }
+
+    private static Posted ofLetter(Bytes xml, Reading reading) {
+        Posted passed = Pacs008.read(xml.array(), Pacs008.IN_UTF_8, 1, reading);
         return passed.document.messages().isEmpty() ? Pacs008.readAndKeep(xml.array(), Pacs008.IN_UTF_8, 1) : passed;
     }
 
@@ -179,14 +188,12 @@ public record Posted(Document document, List<Element> payments, List<Other> othe
     /// Stops at the limit, since elements that have lost their prefixes can be a hundred times as long.
     private static byte[] write(
             String version, String namespace, Kind kind, List<Element> parts, int maxBytes, String limit) {
-        var bytes = new Gathered(maxBytes, limit);
         try {
-            XmlOutput xml = XmlOutput.inNamespace(bytes, namespace).open(kind.root);
+            XmlOutput xml = XmlOutput.inMemory(namespace, maxBytes, limit).open(kind.root);
             for (Element part : parts) xml.copy(part, namespace);
-            xml.finish();
+            return xml.toBytes();
         } catch (UncheckedIOException _) {
             throw Pacs008.malformed(null, "this " + version + " has a character that XML 1.0 cannot carry");
         }
-        return bytes.finish();
     }
 }

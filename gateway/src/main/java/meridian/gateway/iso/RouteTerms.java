@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /// Collects the elements of one message that make a [Route]. Unlike a [Field], none of them can make a message
 /// malformed: earlier releases paid messages without reading them, and those must still get their status. One that is
@@ -29,7 +30,16 @@ final class RouteTerms {
     private static final Map<String, Term> BY_PATH = new HashMap<>();
 
     private record AgentTerms(
-            Term bic, Term system, Term member, Term scheme, Term other, Term lei, Term name, List<Term> branch) {
+            Term bic,
+            Term system,
+            Term member,
+            Term scheme,
+            Term other,
+            Term lei,
+            Term name,
+            Term branch,
+            Term branchLei,
+            Term branchName) {
         static AgentTerms at(String agent) {
             String id = agent + "/FinInstnId/";
             return new AgentTerms(
@@ -40,7 +50,9 @@ final class RouteTerms {
                     term(id + "Othr/Id"),
                     term(id + "LEI"),
                     term(id + "Nm"),
-                    List.of(term(agent + "/BrnchId/Id"), term(agent + "/BrnchId/LEI"), term(agent + "/BrnchId/Nm")));
+                    term(agent + "/BrnchId/Id"),
+                    term(agent + "/BrnchId/LEI"),
+                    term(agent + "/BrnchId/Nm"));
         }
     }
 
@@ -72,8 +84,8 @@ final class RouteTerms {
 
     private final String[] texts = new String[BY_PATH.size()];
 
-    /// A file of a million transactions has few agents.
-    private final Map<Agent, Agent> agents = new HashMap<>();
+    /// A file of a million transactions has few agents. Null until the first transaction has been taken.
+    private @Nullable Map<Agent, Agent> agents;
 
     RouteTerms() {
         Arrays.fill(texts, "");
@@ -132,17 +144,16 @@ final class RouteTerms {
 
     private void keepAll(Element element, String path) {
         Term term = BY_PATH.get(path);
-        if (term != null) keep(term, element.text());
+        if (term != null) keep(term, Content.normalised(element.text()));
         if (path.length() > MAX_LENGTH) return;
         for (Element child : element.children()) keepAll(child, path + "/" + child.name());
     }
 
-    void keep(Term term, String written) {
-        String text = Content.normalised(written);
-        if (text.length() > MAX_LENGTH) text = UNREADABLE;
+    void keep(Term term, String normalised) {
+        String text = normalised.length() > MAX_LENGTH ? UNREADABLE : normalised;
         if (text.isEmpty()) return;
         // A payment may have several service levels.
-        if (term.equals(LEVEL) || term.equals(GROUP_LEVEL))
+        if (term.slot == LEVEL.slot || term.slot == GROUP_LEVEL.slot)
             texts[term.slot] = text(term).equals(NOT_URGENT) ? NOT_URGENT : text;
         else texts[term.slot] = text(term).isEmpty() || text(term).equals(text) ? text : UNREADABLE;
     }
@@ -156,8 +167,9 @@ final class RouteTerms {
                 fields.apply(Field.CREDITOR_ACCOUNT),
                 CREDITOR_AGENT,
                 CREDITOR_ACCOUNT);
-        boolean isInstant =
-                INSTANT.matcher(firstOf(List.of(INSTRUMENT, GROUP_INSTRUMENT))).matches();
+        String instrument = either(INSTRUMENT, GROUP_INSTRUMENT);
+        boolean isInstant = !instrument.isEmpty()
+                && (instrument.equals("INST") || INSTANT.matcher(instrument).matches());
         var route = new Route(
                 payer,
                 payee,
@@ -166,12 +178,13 @@ final class RouteTerms {
                 text(METHOD).equalsIgnoreCase(COVERED),
                 isInstant ? text(ACCEPTED) : "",
                 isInstant ? Route.Haste.INSTANT : haste());
+        if (agents == null) agents = new HashMap<>();
         Arrays.fill(texts, FIRST_OF_TRANSACTION, texts.length, "");
         return route;
     }
 
     private Route.Haste haste() {
-        String level = text(LEVEL).isEmpty() ? text(GROUP_LEVEL) : text(LEVEL);
+        String level = either(LEVEL, GROUP_LEVEL);
         return level.equals(NOT_URGENT) ? Route.Haste.NOT_URGENT : Route.Haste.UNMARKED;
     }
 
@@ -183,40 +196,40 @@ final class RouteTerms {
     /// An agent with only a name or an LEI is given, though nothing here can tell which bank it is.
     private boolean isAbsent(AgentTerms terms) {
         return (text(terms.other).isEmpty() || text(terms.other).equals(NOT_PROVIDED))
-                && firstOf(List.of(terms.bic, terms.member, terms.lei, terms.name))
-                        .isEmpty();
+                && either(terms.bic, terms.member).isEmpty()
+                && either(terms.lei, terms.name).isEmpty();
     }
 
     private Agent agent(AgentTerms terms) {
         var agent = new Agent(
                 text(terms.bic), text(terms.system), text(terms.member), text(terms.scheme), text(terms.other));
-        return agents.computeIfAbsent(agent, _ -> agent);
+        return agents == null ? agent : agents.computeIfAbsent(agent, _ -> agent);
     }
 
     private Customer customer(String iban, String number, AgentTerms agent, AccountTerms account) {
+        return new Customer(agent(agent), isAbsent(agent), iban, number, qualifiers(agent, account));
+    }
+
+    private List<String> qualifiers(AgentTerms agent, AccountTerms account) {
+        String branch = text(agent.branch).isEmpty() ? either(agent.branchLei, agent.branchName) : text(agent.branch);
+        if (branch.isEmpty()
+                && either(account.issuer, account.scheme).isEmpty()
+                && text(account.type).isEmpty()) return Qualifier.NONE;
         var qualifiers = new ArrayList<String>();
         for (Qualifier qualifier : Qualifier.values()) {
             qualifiers.add(qualifier.normalised(
                     switch (qualifier) {
-                        case BRANCH -> firstOf(agent.branch);
+                        case BRANCH -> branch;
                         case ISSUER -> text(account.issuer);
                         case SCHEME -> text(account.scheme);
                         case ACCOUNT_TYPE -> text(account.type);
                     }));
         }
-        return new Customer(
-                agent(agent),
-                isAbsent(agent),
-                iban,
-                number,
-                qualifiers.equals(Qualifier.NONE) ? Qualifier.NONE : qualifiers);
+        return qualifiers.equals(Qualifier.NONE) ? Qualifier.NONE : qualifiers;
     }
 
-    private String firstOf(List<Term> terms) {
-        for (Term term : terms) {
-            if (!text(term).isEmpty()) return text(term);
-        }
-        return "";
+    private String either(Term first, Term otherwise) {
+        return texts[first.slot].isEmpty() ? texts[otherwise.slot] : texts[first.slot];
     }
 
     private String text(Term term) {

@@ -1,62 +1,66 @@
 package meridian.gateway.iso;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.security.MessageDigest;
 import java.util.List;
 
-/// Gathers short texts in UTF-8 on their way into some digests.
-final class TokenBuffer {
+/// Gathers short texts in UTF-8 on their way into some digests. Only [#begin] and [#flush] pass them on, so what was
+/// added since can still be copied or taken back.
+final class TokenBuffer extends Utf8Buffer {
     /// Most transactions fit, so that each digest is called once.
-    private final byte[] bytes = new byte[2048];
+    private static final int USUAL_BYTES = 2048;
 
     private final List<MessageDigest> digests;
-    private int size;
 
     /// @param digests may change after a [#flush]
     TokenBuffer(List<MessageDigest> digests) {
+        super(new byte[2 * USUAL_BYTES]);
         this.digests = digests;
     }
 
     /// Begins a token of this kind with a zero, which no version of XML allows in a name or a text.
     TokenBuffer begin(char kind) {
-        if (bytes.length - size < 2) flush();
-        bytes[size++] = 0;
-        bytes[size++] = (byte) kind;
+        if (size > USUAL_BYTES) flush();
+        bytes[size] = 0;
+        bytes[size + 1] = (byte) kind;
+        size += 2;
         return this;
     }
 
-    void add(byte[] encoded) {
-        if (encoded.length > bytes.length - size) flush();
-        if (encoded.length > bytes.length) {
-            update(encoded, encoded.length);
-        } else {
-            System.arraycopy(encoded, 0, bytes, size, encoded.length);
-            size += encoded.length;
-        }
-    }
-
-    void add(String text) {
-        if (text.length() > bytes.length - size || !isAddedAsAscii(text)) add(text.getBytes(UTF_8));
-    }
-
-    private boolean isAddedAsAscii(String text) {
+    /// Adds a whole token, if it is plain to see that [Content#normalised] leaves its text as it is. Such a text has no
+    /// control characters, and no spaces at its ends.
+    ///
+    /// @return where the token begins, or -1
+    int addIfNormal(char kind, String text) {
         int length = text.length();
+        if (length > USUAL_BYTES) return -1;
+        int start = begin(kind).size - 2;
+        reserve(BYTES_OF_A_CHAR * length);
+        byte[] into = bytes;
+        int at = size;
+        size = start;
+        char last = ' ';
         for (int i = 0; i < length; i++) {
             char next = text.charAt(i);
-            if (next >= 0x80) return false;
-            bytes[size + i] = (byte) next;
+            if ((next > ' ' && next <= '~') || (next == ' ' && last != ' ')) into[at++] = (byte) next;
+            else if (Content.isPlainBeyondAscii(next)) at = putBeyondAscii(next, into, at);
+            else return -1;
+            last = next;
         }
-        size += length;
-        return true;
+        if (last == ' ') return -1;
+        size = at;
+        return start;
+    }
+
+    /// Adds what another has had since that place.
+    void addEndOf(TokenBuffer other, int from) {
+        if (size > USUAL_BYTES) flush();
+        add(other.bytes, from, other.size - from);
     }
 
     void flush() {
-        if (size > 0) update(bytes, size);
+        for (int i = 0; i < digests.size(); i++) digests.get(i).update(bytes, 0, size);
         size = 0;
-    }
-
-    private void update(byte[] from, int length) {
-        for (int i = 0; i < digests.size(); i++) digests.get(i).update(from, 0, length);
+        // Its thread keeps it.
+        if (bytes.length > 8 * USUAL_BYTES) bytes = new byte[2 * USUAL_BYTES];
     }
 }

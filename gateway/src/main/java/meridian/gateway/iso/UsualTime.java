@@ -1,19 +1,49 @@
 package meridian.gateway.iso;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.Temporal;
 import org.jspecify.annotations.Nullable;
 
-/// Reads a time such as `2027-01-06T09:30:00.125+01:00`, which nearly every message has several of. The JDK's formatter
+/// Reads and writes a time such as `2027-01-06T09:30:00.125+01:00`, which nearly every message has several of. The
+/// JDK's formatter
 /// takes over 2 KB of heap for one, and is left all other spellings and all errors.
-final class UsualTime {
+public final class UsualTime {
     private static final String FORM = "0000-00-00T00:00:00";
     private static final String OFFSET = "00:00";
     private static final int MOST_DECIMALS = 9;
 
+    private static final long YEAR_10000_MS = 253_402_300_800_000L;
+
     private UsualTime() {}
+
+    /// What [Instant#toString] gives.
+    public static String textOf(long timeMs) {
+        if (timeMs < 0 || timeMs >= YEAR_10000_MS)
+            return Instant.ofEpochMilli(timeMs).toString();
+        long seconds = timeMs / 1000;
+        int millis = (int) (timeMs % 1000);
+        int ofDay = (int) (seconds % 86_400);
+        LocalDate day = LocalDate.ofEpochDay(seconds / 86_400);
+        byte[] text = (millis == 0 ? FORM + "Z" : FORM + ".000Z").getBytes(ISO_8859_1);
+        putBefore(4, day.getYear(), text);
+        putBefore(7, day.getMonthValue(), text);
+        putBefore(10, day.getDayOfMonth(), text);
+        putBefore(13, ofDay / 3600, text);
+        putBefore(16, ofDay / 60 % 60, text);
+        putBefore(19, ofDay % 60, text);
+        putBefore(23, millis, text);
+        return new String(text, ISO_8859_1);
+    }
+
+    private static void putBefore(int end, int number, byte[] zeros) {
+        for (int at = end, rest = number; rest > 0; rest /= 10) zeros[--at] = (byte) ('0' + rest % 10);
+    }
 
     /// What [Period#parse] gives, or null.
     static @Nullable Temporal in(String text) {
@@ -68,6 +98,8 @@ final class UsualTime {
     }
 
     private static int number(String text, int from, int until) {
-        return Integer.parseInt(text, from, until, 10);
+        int number = 0;
+        for (int i = from; i < until; i++) number = 10 * number + text.charAt(i) - '0';
+        return number;
     }
 }

@@ -3,6 +3,8 @@ package meridian.gateway.iso;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// How the elements of a transaction differ between the schemas of pacs.008, from version 2 to 14.
@@ -42,7 +44,17 @@ final class Versions {
             "Prd", Set.of("Yr"),
             "Dtls", Set.of("Tp", "Cd", "RptgCd"));
 
+    private static final Set<String> DIFFERING = Stream.concat(
+                    RENAMED.values().stream().flatMap(List::stream).flatMap(each -> Stream.of(each.before, each.after)),
+                    RESHAPED.values().stream().flatMap(Set::stream))
+            .collect(Collectors.toUnmodifiableSet());
+
     private Versions() {}
+
+    /// Whether an element of this name is renamed or reshaped in any parent.
+    static boolean mayDiffer(String name) {
+        return DIFFERING.contains(name);
+    }
 
     static List<Renaming> renamedIn(String parent) {
         return RENAMED.getOrDefault(parent, List.of());

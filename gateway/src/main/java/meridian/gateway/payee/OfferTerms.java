@@ -55,7 +55,7 @@ record OfferTerms(
     /// @throws MalformedException unless it is what a payer's gateway sends
     static Message messageIn(Note.Offer letter) {
         try {
-            return Posted.ofLetter(letter.xml()).soleTransfer();
+            return Posted.ofOffer(letter.xml()).soleTransfer();
         } catch (Invalid e) {
             throw new MalformedException(e.explanation());
         }
