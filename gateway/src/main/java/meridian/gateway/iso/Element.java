@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import javax.xml.namespace.QName;
+import org.jspecify.annotations.Nullable;
 
 /// An element of a message that is passed on or read whole, less its comments and prefixes.
 ///
@@ -23,6 +24,15 @@ public record Element(String namespace, String name, Map<QName, String> attribut
         return children;
     }
 
+    /// Its first child of this name.
+    @Nullable
+    Element first(String name) {
+        for (int i = 0, parts = content.size(); i < parts; i++) {
+            if (content.get(i) instanceof Element child && child.name.equals(name)) return child;
+        }
+        return null;
+    }
+
     /// All that lie at this path below it.
     public List<Element> at(String... path) {
         return collect(path, 0, List.of());
@@ -37,7 +47,7 @@ public record Element(String namespace, String name, Map<QName, String> attribut
             return all;
         }
         List<Element> found = before;
-        for (int i = 0; i < content.size(); i++) {
+        for (int i = 0, parts = content.size(); i < parts; i++) {
             if (content.get(i) instanceof Element child && child.name.equals(path[depth]))
                 found = child.collect(path, depth + 1, found);
         }

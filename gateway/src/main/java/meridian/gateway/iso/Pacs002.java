@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.gateway.iso.Document.Unhandled;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /// Writes the status report, pacs.002.001.10, for the transactions of one document.
 public final class Pacs002 {
     private static final Verdict NOT_HANDLED = Verdict.pending("not_handled");
+    private static final UUID OF_PROCESS = UUID.randomUUID();
     private static final String VERSION = "pacs.002.001.10";
     private static final String NAMESPACE = XmlOutput.namespaceOf(VERSION);
     private static final Tags REPORT = new Tags("FIToFIPmtStsRpt");
@@ -141,11 +143,19 @@ public final class Pacs002 {
     private static XmlOutput begin(XmlOutput xml, List<Unhandled> unhandled) {
         xml.open(REPORT)
                 .open(HEADER)
-                .text(OWN_ID, Ids.compact(UUID.randomUUID()))
+                .text(OWN_ID, Ids.compact(newId()))
                 .text(CREATED, UsualTime.textOf(Instant.now().toEpochMilli()))
                 .close();
         for (Unhandled message : unhandled) writeUnhandled(xml.newLine(), message);
         return xml;
+    }
+
+    /// It must be new, but need not be hard to guess. So it takes no turn at the process's one secure generator.
+    private static UUID newId() {
+        var random = ThreadLocalRandom.current();
+        return new UUID(
+                OF_PROCESS.getMostSignificantBits() ^ random.nextLong(),
+                OF_PROCESS.getLeastSignificantBits() ^ random.nextLong());
     }
 
     /// Nothing is known of it, and it may have paid when it was sent alone.

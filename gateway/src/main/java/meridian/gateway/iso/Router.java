@@ -38,6 +38,11 @@ public record Router(Directory directory, String currency) {
     private record Found(@Nullable AccountId account, boolean isListed, boolean isAmbiguous) {
         static final Found NOTHING = new Found(null, false, false);
         static final Found IN_DOUBT = new Found(null, false, true);
+        static final Found LEFT_TO_PAYEE = new Found(null, true, false);
+
+        boolean isNothing() {
+            return account == null && !isListed && !isAmbiguous;
+        }
 
         Found at(int bank) {
             return account == null || account.bank() == bank ? this : NOTHING;
@@ -54,17 +59,9 @@ public record Router(Directory directory, String currency) {
     Routed route(Route route, int payerBank, Router forDebtor, @Nullable ByBank byBank) {
         int payeeBank = bankOf(route.payeeAgent());
         Found debtor = forDebtor.find(route.debtor(), route.payerAgent(), payerBank);
-        boolean isLeftToPayee = byBank != null && payeeBank != byBank.bank();
-        Found creditor = isLeftToPayee ? Found.NOTHING : find(route.creditor(), route.payeeAgent(), payeeBank);
         Found from = debtor.at(payerBank);
-        Found to = creditor.at(payeeBank);
-        if (byBank != null) {
-            // It never stands in for an account that is known to be another bank's.
-            var otherwise = new Found(byBank.defaultAccount(), true, false);
-            if (payerBank == byBank.bank() && debtor.equals(Found.NOTHING)) from = otherwise;
-            if (isLeftToPayee) to = new Found(null, true, false);
-            else if (creditor.equals(Found.NOTHING)) to = otherwise;
-        }
+        if (byBank != null && payerBank == byBank.bank()) from = orDefault(debtor, byBank);
+        Found to = payee(route, payeeBank, byBank);
         Obstacle obstacle = null;
         if (payerBank < 0) obstacle = Obstacle.UNKNOWN_PAYER_BANK;
         else if (payeeBank == AMBIGUOUS) obstacle = Obstacle.AMBIGUOUS_PAYEE;
@@ -74,6 +71,23 @@ public record Router(Directory directory, String currency) {
         else if (to.account == null && byBank == null)
             obstacle = to.isAmbiguous ? Obstacle.AMBIGUOUS_PAYEE : Obstacle.UNKNOWN_PAYEE_ACCOUNT;
         return new Routed(from.account, to.account, obstacle, from.isListed || to.isListed, payeeBank);
+    }
+
+    /// Null unless it is found. It is what [#route] gives.
+    @Nullable
+    AccountId payeesAccount(Route route, int payeeBank, @Nullable ByBank byBank) {
+        return payee(route, payeeBank, byBank).account;
+    }
+
+    private Found payee(Route route, int payeeBank, @Nullable ByBank byBank) {
+        if (byBank != null && payeeBank != byBank.bank()) return Found.LEFT_TO_PAYEE;
+        Found creditor = find(route.creditor(), route.payeeAgent(), payeeBank);
+        return byBank == null ? creditor.at(payeeBank) : orDefault(creditor, byBank);
+    }
+
+    /// The default never stands in for an account that is known to be another bank's.
+    private static Found orDefault(Found customer, ByBank byBank) {
+        return customer.isNothing() ? new Found(byBank.defaultAccount(), true, false) : customer.at(byBank.bank());
     }
 
     /// Compares with an account that was paid from or to. An unknown agent cannot hide an account that is known.
@@ -137,9 +151,9 @@ public record Router(Directory directory, String currency) {
     /// An IBAN or the ledger's own spelling may give an account at another bank than this.
     private Found find(Customer customer, Agent settling, int bank) {
         if (bank < 0) return Found.NOTHING;
-        if (customer.iban().isEmpty()) {
+        if (customer.iban().isEmpty() && directory.size() + directory.changes() > 0) {
             Found listed = findNumber(customer, settling, bank);
-            if (!listed.equals(Found.NOTHING)) return listed;
+            if (!listed.isNothing()) return listed;
         }
         if (namesAnotherThan(bank, customer.agent())) return Found.NOTHING;
         if (customer.iban().isEmpty()) return new Found(inLedgerSpelling(customer.number()), false, false);

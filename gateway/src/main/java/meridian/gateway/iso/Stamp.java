@@ -1,6 +1,7 @@
 package meridian.gateway.iso;
 
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -23,7 +24,7 @@ public record Stamp(long earliestMs, long latestMs) {
         try {
             var time = Period.parse(text);
             if (!(time instanceof LocalDateTime local)) {
-                long exact = millis(ZonedDateTime.from(time));
+                long exact = Instant.from(time).toEpochMilli();
                 return new Stamp(exact, exact);
             }
             return new Stamp(

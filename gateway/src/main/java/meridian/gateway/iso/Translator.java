@@ -18,6 +18,7 @@ import meridian.gateway.iso.Message.Transaction;
 import meridian.protocol.agent.AgentKey;
 import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.operation.AccountId;
 import org.jspecify.annotations.Nullable;
 
 /// Puts transactions into one ledger's terms.
@@ -35,13 +36,31 @@ public record Translator(
         this(directory, payers, instantLimit, nowMs, null);
     }
 
+    /// Those of one document. Most days have the register of today.
+    private final class Routers {
+        private final LocalDate lastChange = lastChangeBy(AgentRegister.dayOf(nowMs));
+        private final Router today = routerOn(lastChange);
+        private final Map<LocalDate, Router> others = new HashMap<>();
+
+        Router on(LocalDate day) {
+            LocalDate change = lastChangeBy(day);
+            return change.equals(lastChange) ? today : others.computeIfAbsent(change, Translator.this::routerOn);
+        }
+    }
+
+    private LocalDate lastChangeBy(LocalDate day) {
+        return payers.view().register().lastChangeBy(day);
+    }
+
     /// One payment for each transaction, in order.
     public List<Payment> translate(List<Message> messages) {
-        var routers = new HashMap<LocalDate, Router>();
-        Function<LocalDate, Router> routerOn =
-                day -> routers.computeIfAbsent(payers.view().register().lastChangeBy(day), this::routerOn);
+        var routers = new Routers();
         var payments = new ArrayList<Payment>();
         for (Message message : messages) {
+            if (message.transactions().size() == 1) {
+                payments.add(translate(message, message.transactions().getFirst(), Twins.NONE, routers));
+                continue;
+            }
             Predicate<Identity> sharesId =
                     sharing(message, identity -> identity.id(payers.genesis().roster()));
             Predicate<Identity> sharesTidyId = payers.isUpgraded() ? sharing(message, Identity::tidyId) : _ -> false;
@@ -50,10 +69,27 @@ public record Translator(
                 Identity identity = transaction.identity();
                 var twins = new Twins(
                         sharesId.test(identity), sharesTidyId.test(identity), crowds.applyAsLong(transaction));
-                payments.add(translate(message, transaction, twins.equals(Twins.NONE) ? Twins.NONE : twins, routerOn));
+                payments.add(translate(message, transaction, twins.equals(Twins.NONE) ? Twins.NONE : twins, routers));
             }
         }
         return payments;
+    }
+
+    /// Between which banks a transaction goes, as its [Payment] has them.
+    ///
+    /// @param to null unless the payee's account is found
+    public record Ends(
+            int payerBank, int payeeBank, @Nullable AccountId to) {}
+
+    /// All that the payee's bank needs of [#translate].
+    public Ends endsOf(Transaction transaction) {
+        Route route = transaction.route();
+        Router router = routerOn(lastChangeBy(AgentRegister.dayOf(nowMs)));
+        int payeeBank = router.bankOf(route.payeeAgent());
+        int payerBank = payers.hasSwitched()
+                ? payers.bankOf(transaction.identity())
+                : listedBankOf(route, debtorsBankOf(route, router), router);
+        return new Ends(payerBank, payeeBank, router.payeesAccount(route, payeeBank, byBank));
     }
 
     /// Today. Negative unless it names exactly one.
@@ -82,7 +118,6 @@ public record Translator(
 
     /// Whether another transaction of the message has the same derived id.
     private static Predicate<Identity> sharing(Message message, Function<Identity, UUID> id) {
-        if (message.transactions().size() == 1) return _ -> false;
         Map<UUID, Long> counts = message.transactions().stream()
                 .map(Transaction::identity)
                 .filter(identity -> !identity.hasUetr())
@@ -90,21 +125,17 @@ public record Translator(
         return identity -> !identity.hasUetr() && counts.getOrDefault(id.apply(identity), 0L) > 1;
     }
 
-    private Payment translate(
-            Message message, Transaction transaction, Twins twins, Function<LocalDate, Router> routerOn) {
+    private Payment translate(Message message, Transaction transaction, Twins twins, Routers routers) {
         Route route = transaction.route();
         var byRows = new Router(directory, payers.genesis().currency());
         int debtorsBank = debtorsBankOf(route, byRows);
-        int instructing =
-                route.payerAgent().equals(route.debtor().agent()) ? debtorsBank : byRows.bankOf(route.payerAgent());
-        int listedBank = instructing >= 0 ? instructing : debtorsBank;
+        int listedBank = listedBankOf(route, debtorsBank, byRows);
         int payerBank = payers.hasSwitched() ? payers.bankOf(transaction.identity()) : listedBank;
-        Router.Routed routed = routerOn.apply(AgentRegister.dayOf(nowMs))
-                .route(
-                        route,
-                        payerBank >= 0 ? payerBank : listedBank,
-                        routerOn.apply(transaction.identity().day()),
-                        byBank);
+        Router.Routed routed = routers.today.route(
+                route,
+                payerBank >= 0 ? payerBank : listedBank,
+                routers.on(transaction.identity().day()),
+                byBank);
         Timetable.Slot slot = timetable().of(transaction);
         long amount = amountOf(transaction, payers.genesis());
         Obstacle obstacle = obstacleIn(message, transaction, slot, amount, routed.obstacle());
@@ -158,6 +189,12 @@ public record Translator(
 
     private Timetable timetable() {
         return new Timetable(payers, instantLimit, nowMs, byBank);
+    }
+
+    private static int listedBankOf(Route route, int debtorsBank, Router byRows) {
+        int instructing =
+                route.payerAgent().equals(route.debtor().agent()) ? debtorsBank : byRows.bankOf(route.payerAgent());
+        return instructing >= 0 ? instructing : debtorsBank;
     }
 
     /// Where earlier releases paid. They passed over `InstgAgt`, and a BIC that is not listed.

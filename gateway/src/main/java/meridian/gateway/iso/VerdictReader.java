@@ -91,13 +91,13 @@ final class VerdictReader {
                 ? byMessage.getOrDefault(messageOf(named), NOTHING)
                 : groups.size() == 1 ? groups.getFirst() : NOTHING;
         Element original = namesMessage || messageOf(group).isEmpty() ? named : group;
-        boolean areOfPayments =
-                Kind.PAYMENT.mayBe(named.text("OrgnlMsgNmId")) && Kind.PAYMENT.mayBe(group.text("OrgnlMsgNmId"));
-        String ofGroup = areOfPayments ? statusOf(group) : "";
+        String ownType = named.text("OrgnlMsgNmId");
+        boolean areOfPayments = Kind.PAYMENT.mayBe(ownType) && Kind.PAYMENT.mayBe(group.text("OrgnlMsgNmId"));
+        String ofGroup = areOfPayments && !groups.isEmpty() ? statusOf(group) : "";
         String own = codeIn(said, "TxSts");
         String status = own.isEmpty() ? ofGroup : own;
         boolean hasOwnReason = !said.at("StsRsnInf").isEmpty() || (!own.isEmpty() && Stance.of(status) != Stance.NO);
-        String type = (named.text("OrgnlMsgNmId").isEmpty() ? original : named).id("OrgnlMsgNmId");
+        String type = (ownType.isEmpty() ? original : named).id("OrgnlMsgNmId");
         return of(said, original, type, hasOwnReason ? said : group, status, SystemVerdict.NO_GROUP);
     }
 
@@ -192,7 +192,8 @@ final class VerdictReader {
     }
 
     private static String firstText(Element parent, String name) {
-        return parent.at(name).stream().findFirst().map(Element::text).orElse("");
+        Element first = parent.first(name);
+        return first == null ? "" : first.text();
     }
 
     /// The ledger has room for the first reason, in four characters. Empty if it gives none.

@@ -1,12 +1,10 @@
 package meridian.gateway.payee;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Supplier;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.gateway.iso.Message;
-import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.store.CreditFloor;
@@ -56,17 +54,16 @@ final class OfferRouting {
         if (floor.mayHideCopyOf(message.transactions().getFirst().identity())) return new Placement.Misrouted("DT01");
         // Its payer may have proof of the switch a moment sooner.
         if (gateway.agents().fourth() == null) return new Placement.Unknown();
-        Payment read;
+        Translator.Ends read;
         try {
-            read = translator.get().translate(List.of(message)).getFirst();
+            read = translator.get().endsOf(message.transactions().getFirst());
         } catch (UnavailableException | Invalid _) {
             return new Placement.Unknown();
         } catch (RuntimeException e) {
             return new Placement.Unreadable(e);
         }
         boolean isToThisBank = read.payeeBank() == gateway.bank();
-        if (isToThisBank && read.payerBank() == payer)
-            return new Placement.Here(read.instruction().to());
+        if (isToThisBank && read.payerBank() == payer) return new Placement.Here(read.to());
         if (loop.nanoTime() - arrivedNanos <= NEWS_NANOS || !isRegisterNewerThan(arrivedNanos))
             return new Placement.Unknown();
         return new Placement.Misrouted(isToThisBank ? "DNOR" : "CNOR");

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.List;
 import meridian.gateway.iso.legacy.FormerPayer;
 import meridian.protocol.agent.AgentEntry;
@@ -93,9 +94,27 @@ class TranslatorTest {
         long nowMs = Instant.parse(now).toEpochMilli();
         var payers = new Payers(genesis, genesis.roster(), new AgentView(register, cutOver, nowMs));
         String xml = filled(Shorthand.message(Shorthand.at("IntrBkSttlmDt", date), parties));
-        return new Translator(Directory.read(file, genesis.roster()), payers, Route.INSTANT_LIMIT, nowMs)
-                .translate(Pacs008.read(xml.getBytes(UTF_8), null, 1).messages())
-                .getFirst();
+        List<Message> messages = Pacs008.read(xml.getBytes(UTF_8), null, 1).messages();
+        Directory directory = Directory.read(file, genesis.roster());
+        for (int bank = 0; bank < 2; bank++) {
+            for (AccountId otherwise : Arrays.asList(null, new AccountId(bank, 77))) {
+                var byBank = new ByBank(bank, otherwise, null);
+                translate(new Translator(directory, payers, Route.INSTANT_LIMIT, nowMs, byBank), messages);
+            }
+        }
+        return translate(new Translator(directory, payers, Route.INSTANT_LIMIT, nowMs), messages);
+    }
+
+    /// The payee's bank asks for less, and must find the same.
+    private static Payment translate(Translator translator, List<Message> messages) {
+        Payment payment = translator.translate(messages).getFirst();
+        assertEquals(
+                new Translator.Ends(
+                        payment.payerBank(),
+                        payment.payeeBank(),
+                        payment.instruction().to()),
+                translator.endsOf(payment.transaction()));
+        return payment;
     }
 
     private String said(Instruction read, @Nullable AccountId account) {
