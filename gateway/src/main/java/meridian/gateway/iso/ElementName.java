@@ -37,6 +37,7 @@ final class ElementName {
 
     final String written;
     private final char[] letters;
+    private final byte[] encoded;
 
     /// The token that opens it. `BIC` is the early versions' word for `BICFI`.
     final byte[] opening;
@@ -60,6 +61,7 @@ final class ElementName {
     private ElementName(String name) {
         written = name;
         letters = name.toCharArray();
+        encoded = name.getBytes(UTF_8);
         mayDifferInVersions = Versions.mayDiffer(name);
         opening = openingOf(name.equals("BIC") ? "BICFI" : name);
         type = Spelling.Type.of(name);
@@ -74,6 +76,12 @@ final class ElementName {
     static ElementName of(String name) {
         ElementName known = KNOWN[slotOf(name)];
         return known == null ? new ElementName(name) : known;
+    }
+
+    /// They must not be changed.
+    static byte[] inUtf8(String name) {
+        ElementName known = KNOWN[slotOf(name)];
+        return known == null ? name.getBytes(UTF_8) : known.encoded;
     }
 
     /// The one object of a name that must be usual.
@@ -97,10 +105,11 @@ final class ElementName {
         return true;
     }
 
+    @SuppressWarnings("ReferenceEquality") // The parser gives that very string, and `equals` would be a call.
     private static int slotOf(String name) {
         for (int slot = DocumentNames.hashOf(name); ; slot++) {
             ElementName known = KNOWN[slot & (SLOTS - 1)];
-            if (known == null || known.written.equals(name)) return slot & (SLOTS - 1);
+            if (known == null || known.written == name || known.written.equals(name)) return slot & (SLOTS - 1);
         }
     }
 

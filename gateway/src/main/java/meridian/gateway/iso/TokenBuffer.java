@@ -13,7 +13,7 @@ final class TokenBuffer extends Utf8Buffer {
 
     /// @param digests may change after a [#flush]
     TokenBuffer(List<MessageDigest> digests) {
-        super(new byte[2 * USUAL_BYTES]);
+        super(2 * USUAL_BYTES);
         this.digests = digests;
     }
 
@@ -32,15 +32,16 @@ final class TokenBuffer extends Utf8Buffer {
     /// @return where the token begins, or -1
     int addIfNormal(char kind, String text) {
         int length = text.length();
-        if (length > USUAL_BYTES) return -1;
+        if (length > PIECE) return -1;
         int start = begin(kind).size - 2;
         reserve(BYTES_OF_A_CHAR * length);
+        char[] chars = charsOf(text, 0, length);
         byte[] into = bytes;
         int at = size;
         size = start;
         char last = ' ';
         for (int i = 0; i < length; i++) {
-            char next = text.charAt(i);
+            char next = chars[i];
             if ((next > ' ' && next <= '~') || (next == ' ' && last != ' ')) into[at++] = (byte) next;
             else if (Content.isPlainBeyondAscii(next)) at = putBeyondAscii(next, into, at);
             else return -1;
@@ -59,8 +60,6 @@ final class TokenBuffer extends Utf8Buffer {
 
     void flush() {
         for (int i = 0; i < digests.size(); i++) digests.get(i).update(bytes, 0, size);
-        size = 0;
-        // Its thread keeps it.
-        if (bytes.length > 8 * USUAL_BYTES) bytes = new byte[2 * USUAL_BYTES];
+        clear();
     }
 }

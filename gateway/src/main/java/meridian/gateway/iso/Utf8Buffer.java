@@ -9,11 +9,30 @@ class Utf8Buffer {
     /// The most that one `char` becomes.
     static final int BYTES_OF_A_CHAR = 3;
 
+    /// The most that [#charsOf] gives at once.
+    static final int PIECE = 512;
+
+    private final char[] piece = new char[PIECE];
+    private final int usualBytes;
+
     byte[] bytes;
     int size;
 
-    Utf8Buffer(byte[] room) {
-        bytes = room;
+    Utf8Buffer(int usualBytes) {
+        this.usualBytes = usualBytes;
+        bytes = new byte[usualBytes];
+    }
+
+    /// A thread keeps its buffers, so one that has grown a lot shrinks again.
+    final void clear() {
+        size = 0;
+        if (bytes.length > 4 * usualBytes) bytes = new byte[usualBytes];
+    }
+
+    /// They hold until the next call. A loop over a string's own characters takes several times as long.
+    final char[] charsOf(String text, int from, int until) {
+        text.getChars(from, until, piece, 0);
+        return piece;
     }
 
     final void reserve(int more) {
@@ -35,19 +54,7 @@ class Utf8Buffer {
     }
 
     final void add(String text) {
-        int length = text.length();
-        reserve(length);
-        byte[] into = bytes;
-        int at = size;
-        for (int i = 0; i < length; i++) {
-            char next = text.charAt(i);
-            if (next >= 0x80) {
-                add(text.getBytes(UTF_8));
-                return;
-            }
-            into[at + i] = (byte) next;
-        }
-        size += length;
+        add(text.getBytes(UTF_8));
     }
 
     /// Puts a character that is neither ASCII nor a surrogate, and returns where it ends.

@@ -8,13 +8,20 @@ import java.io.UncheckedIOException;
 /// Escapes texts for XML 1.0, in UTF-8. Letters are compared by their bytes, so it makes the very choices of Woodstox's
 /// writer, which earlier releases used. A character that XML cannot carry is an [UncheckedIOException].
 final class XmlBuffer extends Utf8Buffer {
-    /// A text of this length or more is escaped in pieces.
+    /// Woodstox escapes a text of this length or more in pieces.
     private static final int LONG_TEXT = 12;
 
-    private static final int PIECE = 512;
+    private static final int PIECE_OF_WOODSTOX = 512;
 
-    XmlBuffer(byte[] room) {
-        super(room);
+    /// Whether an ASCII character stands for itself anywhere.
+    private static final boolean[] IS_PLAIN = new boolean[0x80];
+
+    static {
+        for (char each = ' '; each <= '~'; each++) IS_PLAIN[each] = "<>&\"".indexOf(each) < 0;
+    }
+
+    XmlBuffer(int usualBytes) {
+        super(usualBytes);
     }
 
     void add(char ascii) {
@@ -22,12 +29,22 @@ final class XmlBuffer extends Utf8Buffer {
         bytes[size++] = (byte) ascii;
     }
 
-    void addEndTag(String name) {
-        reserve(2);
-        bytes[size++] = '<';
-        bytes[size++] = '/';
-        add(name);
-        add('>');
+    /// All but its `>`, since attributes may follow.
+    void addStartTag(byte[] name) {
+        reserve(name.length + 1);
+        bytes[size] = '<';
+        System.arraycopy(name, 0, bytes, size + 1, name.length);
+        size += name.length + 1;
+    }
+
+    void addEndTag(byte[] name) {
+        reserve(name.length + 3);
+        byte[] into = bytes;
+        into[size] = '<';
+        into[size + 1] = '/';
+        System.arraycopy(name, 0, into, size + 2, name.length);
+        size += name.length + 3;
+        into[size - 1] = '>';
     }
 
     /// Between two tags.
@@ -41,24 +58,29 @@ final class XmlBuffer extends Utf8Buffer {
     }
 
     private void addEscaped(String text, boolean isValue) {
-        int length = text.length();
-        int i = 0;
-        while (true) {
-            int end = Math.min(length, i + PIECE);
-            reserve(BYTES_OF_A_CHAR * (end - i));
-            byte[] into = bytes;
-            int at = size;
-            for (; i < end; i++) {
-                char next = text.charAt(i);
-                if (next >= ' ' && next <= '~' && next != '<' && next != '>' && next != '&' && next != '"')
-                    into[at++] = (byte) next;
-                else if (next >= 0xA0 && next < Character.MIN_SURROGATE) at = putBeyondAscii(next, into, at);
-                else break;
-            }
-            size = at;
-            if (i == length) return;
-            if (i < end) i += addUnusual(text, i, isValue);
+        for (int from = 0, length = text.length(); from < length; ) {
+            int count = Math.min(length - from, PIECE);
+            char[] chars = charsOf(text, from, from + count);
+            int done = addUsual(chars, 0, count);
+            while (done < count) done = addUsual(chars, done + addUnusual(text, from + done, isValue), count);
+            from += done;
         }
+    }
+
+    /// Returns where it has stopped.
+    private int addUsual(char[] chars, int from, int until) {
+        reserve(BYTES_OF_A_CHAR * (until - from));
+        byte[] into = bytes;
+        int at = size;
+        int i = from;
+        for (; i < until; i++) {
+            char next = chars[i];
+            if (next < 0x80 && IS_PLAIN[next]) into[at++] = (byte) next;
+            else if (next >= 0xA0 && next < Character.MIN_SURROGATE) at = putBeyondAscii(next, into, at);
+            else break;
+        }
+        size = at;
+        return i;
     }
 
     /// @return how many characters it has taken
@@ -77,8 +99,8 @@ final class XmlBuffer extends Utf8Buffer {
     /// Only `]]>` must be escaped, but Woodstox looks back neither past a piece's start nor past an escape in it.
     private static boolean mayEndCdata(String text, int at) {
         int first = at;
-        while (first % PIECE > 0 && text.length() >= LONG_TEXT && text.charAt(first - 1) == '>') first--;
-        if (first % PIECE == 0) return true;
+        while (first % PIECE_OF_WOODSTOX > 0 && text.length() >= LONG_TEXT && text.charAt(first - 1) == '>') first--;
+        if (first % PIECE_OF_WOODSTOX == 0) return true;
         char before = text.charAt(first - 1);
         return before == ']'
                 || (text.length() >= LONG_TEXT && (before == '<' || before == '&' || isReferredTo(before, false)));

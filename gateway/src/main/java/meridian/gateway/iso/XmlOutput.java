@@ -23,7 +23,7 @@ final class XmlOutput {
     private static final int USUAL_BYTES = 8 << 10;
 
     /// Each thread's own while it writes nothing.
-    private static final ThreadLocal<byte @Nullable []> SPARE = new ThreadLocal<>();
+    private static final ThreadLocal<@Nullable XmlBuffer> SPARE = new ThreadLocal<>();
 
     /// The tags of some nested elements, encoded once.
     static final class Tags {
@@ -36,13 +36,12 @@ final class XmlOutput {
         }
     }
 
-    private final byte[] borrowed;
     private final XmlBuffer xml;
     private final @Nullable OutputStream out;
     private final int maxBytes;
     private final String limit;
 
-    /// A name or [Tags] for each call of `open` that has not been closed.
+    /// A name's bytes or [Tags] for each call of `open` that has not been closed.
     private Object[] open = new Object[8];
 
     private int depth;
@@ -56,10 +55,9 @@ final class XmlOutput {
     }
 
     private XmlOutput(String namespace, @Nullable OutputStream out, int maxBytes, String limit) {
-        byte[] spare = SPARE.get();
+        XmlBuffer spare = SPARE.get();
         SPARE.set(null);
-        borrowed = spare == null ? new byte[2 * USUAL_BYTES] : spare;
-        xml = new XmlBuffer(borrowed);
+        xml = spare == null ? new XmlBuffer(2 * USUAL_BYTES) : spare;
         this.out = out;
         this.maxBytes = maxBytes;
         this.limit = limit;
@@ -84,10 +82,10 @@ final class XmlOutput {
 
     XmlOutput open(String name) {
         endTag();
-        xml.add('<');
-        xml.add(name);
+        byte[] encoded = ElementName.inUtf8(name);
+        xml.addStartTag(encoded);
         isInTag = true;
-        return push(name);
+        return push(encoded);
     }
 
     /// One [#close] closes them all.
@@ -112,7 +110,7 @@ final class XmlOutput {
         Object opened = open[--depth];
         if (opened instanceof Tags tags) xml.add(tags.ends);
         else if (isInTag) xml.add("/>");
-        else xml.addEndTag((String) opened);
+        else xml.addEndTag((byte[]) opened);
         isInTag = false;
         if (xml.size > maxBytes) passOn();
         return this;
@@ -191,7 +189,8 @@ final class XmlOutput {
     private void attribute(String name, String value) {
         xml.add(' ');
         xml.add(name);
-        xml.add("=\"");
+        xml.add('=');
+        xml.add('"');
         xml.addValue(value);
         xml.add('"');
     }
@@ -208,14 +207,15 @@ final class XmlOutput {
     void finish() {
         closeAll();
         passOn();
-        SPARE.set(borrowed);
+        SPARE.set(xml);
     }
 
     /// The same for one in memory.
     byte[] toBytes() {
         closeAll();
         byte[] whole = Arrays.copyOf(xml.bytes, xml.size);
-        SPARE.set(borrowed);
+        xml.clear();
+        SPARE.set(xml);
         return whole;
     }
 
@@ -232,6 +232,6 @@ final class XmlOutput {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        xml.size = 0;
+        xml.clear();
     }
 }
