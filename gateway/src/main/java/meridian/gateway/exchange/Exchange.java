@@ -49,13 +49,13 @@ import meridian.gateway.queue.PaymentQueue;
 import meridian.gateway.queue.QueuePage;
 import meridian.gateway.queue.QueueStore;
 import meridian.gateway.record.PaymentLog;
+import meridian.gateway.record.RecordFact;
 import meridian.gateway.shard.Shards;
 import meridian.gateway.store.CreditIndex;
 import meridian.gateway.store.Spool;
 import meridian.gateway.tally.MessageTally;
 import meridian.protocol.flow.Budget;
 import meridian.protocol.port.Loop;
-import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 
 /// One gateway's part in the messages between banks, as payer and as payee. It reaches the world only through its loop,
@@ -172,16 +172,16 @@ public final class Exchange {
     }
 
     /// See [LostPayments#end].
-    public CompletableFuture<Settlement> endLost(Bytes xml) {
-        return calls.of(lost.end(xml));
+    public CompletableFuture<Settlement> endLost(RecordFact.Text text) {
+        return calls.of(lost.end(text));
     }
 
     private CompletableFuture<Optional<Settlement>> endOffer(Ticket.Ref ref) {
         return endLost(log.texts().ofOffer(ref));
     }
 
-    private CompletableFuture<Optional<Settlement>> endLost(CompletableFuture<Optional<Bytes>> text) {
-        return text.thenCompose(found -> found.map(xml -> endLost(xml).thenApply(Optional::of))
+    private CompletableFuture<Optional<Settlement>> endLost(CompletableFuture<Optional<RecordFact.Text>> kept) {
+        return kept.thenCompose(found -> found.map(text -> endLost(text).thenApply(Optional::of))
                         .orElse(CompletableFuture.completedFuture(Optional.empty())))
                 .exceptionally(_ -> Optional.empty());
     }

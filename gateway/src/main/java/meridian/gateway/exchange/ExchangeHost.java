@@ -108,7 +108,7 @@ public final class ExchangeHost implements AutoCloseable {
                 settings.recordDays(),
                 keys,
                 ticket -> exchange().outcomeOf(ticket).thenApply(found -> found.map(Delivery.Ended::fate)),
-                xml -> exchange().endLost(xml)));
+                text -> exchange().endLost(text)));
         means = new BankPayer.Means(keys, FINAL_ANSWERS, settings.stampZone(), tally, record.log());
         queued = new QueueStore(queueLoop, hosted.bankStore().tables(), mirror, spenders, QueueStore.CAPACITY);
         hosted.alsoBacksUp(keeper::backupStatus);

@@ -8,10 +8,9 @@ import java.util.function.Supplier;
 import meridian.client.Await;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Payment;
-import meridian.gateway.iso.Posted;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Translator;
-import meridian.protocol.wire.Bytes;
+import meridian.gateway.record.RecordFact;
 
 /// Ends a payment that no machine looks after any more, from the text that the record has kept. It goes the way of a
 /// resend that comes too late, so it finds a copy that has paid, and otherwise takes the payment's names.
@@ -21,24 +20,19 @@ public record LostPayments(BankPayer payer, OfferParts parts, Supplier<Translato
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     /// It never pays.
-    ///
-    /// @param xml a pacs.008 or a pacs.009 with that transaction alone
-    public CompletableFuture<Settlement> end(Bytes xml) {
-        return CompletableFuture.supplyAsync(() -> lateIn(xml), executor)
+    public CompletableFuture<Settlement> end(RecordFact.Text text) {
+        return CompletableFuture.supplyAsync(() -> lateIn(text), executor)
                 .thenCompose(late -> payer.offer(
                                 parts,
                                 List.of(late),
-                                List.of(xml.array()),
+                                List.of(text.xml().array()),
                                 new BankPayer.Caller(Await.COMMIT, PATIENCE, executor))
                         .settled())
                 .thenApply(settled -> settled.settlements().getFirst());
     }
 
-    private Payment lateIn(Bytes xml) {
-        Payment read = translator
-                .get()
-                .translate(List.of(Posted.ofLetter(xml).soleTransfer()))
-                .getFirst();
+    private Payment lateIn(RecordFact.Text text) {
+        Payment read = text.surroundings().paymentIn(text.xml(), translator.get());
         return read.with(read.instruction().stoppedBy(Obstacle.NOT_PAID_IN_TIME));
     }
 }

@@ -24,7 +24,6 @@ import meridian.gateway.store.Fates;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.Receipt;
-import meridian.protocol.wire.Bytes;
 
 /// Finds the rejections that no running payment will tell of, as when its gateway was killed or a restart ceremony has
 /// voided the row's. It goes round the rows that have long been open. One thread runs it, which may wait for the disk.
@@ -46,7 +45,7 @@ final class OpenRowSweep {
     private final PaymentLog log;
     private final SaltKeys keys;
     private final Function<Ticket, CompletableFuture<Optional<Fate>>> fates;
-    private final Function<Bytes, CompletableFuture<Settlement>> ending;
+    private final Function<RecordFact.Text, CompletableFuture<Settlement>> ending;
     private RowKey position = RowKey.before(RowKey.Stage.OPEN, 0);
     private long round;
 
@@ -59,7 +58,7 @@ final class OpenRowSweep {
             PaymentLog log,
             SaltKeys keys,
             Function<Ticket, CompletableFuture<Optional<Fate>>> fates,
-            Function<Bytes, CompletableFuture<Settlement>> ending) {
+            Function<RecordFact.Text, CompletableFuture<Settlement>> ending) {
         this.ending = ending;
         this.gateway = gateway.withNoCaller();
         this.record = record;
@@ -81,7 +80,7 @@ final class OpenRowSweep {
             if (row.subject().isSent() && !used.get(next)) continue;
             for (RecordFact.Text text :
                     record.textsOf(row, false).stream().limit(1).toList()) {
-                if (row.subject().isSent()) questions.add(askLedger(text, record.xmlOf(row)));
+                if (row.subject().isSent()) questions.add(askLedger(text, record.wholeTextOf(row)));
                 else if (text.isOffer() && (asksOfFarOffers || text.deadlineMs() < reach.feedMs() + NEAR_MS))
                     questions.add(askPayer(text, reach.height()));
             }
@@ -115,16 +114,16 @@ final class OpenRowSweep {
                 }));
     }
 
-    private CompletableFuture<?> askLedger(RecordFact.Text text, Optional<Bytes> xml) {
+    private CompletableFuture<?> askLedger(RecordFact.Text text, Optional<RecordFact.Text> whole) {
         return gateway.known(text.subject().id(), PATIENCE)
                 .thenCompose(known -> known.filter(answer -> answer.status().isCertified())
                         .map(answer -> gateway.receiptAt(answer.height(), answer.index(), PATIENCE)
-                                .thenCompose(receipt -> weigh(text, xml, receipt)))
+                                .thenCompose(receipt -> weigh(text, whole, receipt)))
                         .orElse(completedFuture(null)));
     }
 
     /// Its own transfer that has applied is left to the feed.
-    private CompletableFuture<Void> weigh(RecordFact.Text text, Optional<Bytes> xml, Receipt used) {
+    private CompletableFuture<Void> weigh(RecordFact.Text text, Optional<RecordFact.Text> whole, Receipt used) {
         UUID id = text.subject().id();
         if (!used.operation().id().equals(id)) return DONE;
         if (text.ticket(gateway.bank()).isOustedBy(used.operation())) {
@@ -139,7 +138,7 @@ final class OpenRowSweep {
             case Finality.Dead dead -> ended(text, dead.verdict(), used, false);
             case Finality.AsAnother copied -> ended(text, copied.verdict(), used, true);
             case Finality.Unclosed _ ->
-                close(id, xml).thenCompose(closing -> switch (closing) {
+                close(id, whole).thenCompose(closing -> switch (closing) {
                     case TAKEN ->
                         ended(text, Finality.of(used.operation(), ofItsId, true).verdict(), used, false);
                     case BARRED -> ended(text, new Finality.AsAnother().verdict(), used, true);
@@ -157,8 +156,8 @@ final class OpenRowSweep {
         OPEN
     }
 
-    private CompletableFuture<Closing> close(UUID id, Optional<Bytes> xml) {
-        CompletableFuture<Boolean> isBarred = xml.map(text -> ending.apply(text)
+    private CompletableFuture<Closing> close(UUID id, Optional<RecordFact.Text> whole) {
+        CompletableFuture<Boolean> isBarred = whole.map(text -> ending.apply(text)
                         .thenApply(ended -> ended.overtakenBy().isPresent())
                         .exceptionally(_ -> false))
                 .orElse(completedFuture(false));

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import meridian.gateway.letter.Ticket;
-import meridian.protocol.wire.Bytes;
 
 /// Gives the engine back the message of what any of its bank's gateways has offered or queued, if that has reached this
 /// one. Any thread may call it.
@@ -14,12 +13,12 @@ public interface OwnTexts {
     /// For a gateway that keeps no record.
     OwnTexts NONE = new OwnTexts() {
         @Override
-        public CompletableFuture<Optional<Bytes>> ofOffer(Ticket.Ref ref) {
+        public CompletableFuture<Optional<RecordFact.Text>> ofOffer(Ticket.Ref ref) {
             return completedFuture(Optional.empty());
         }
 
         @Override
-        public CompletableFuture<Optional<Bytes>> under(UUID id) {
+        public CompletableFuture<Optional<RecordFact.Text>> under(UUID id) {
             return completedFuture(Optional.empty());
         }
 
@@ -29,11 +28,11 @@ public interface OwnTexts {
         }
     };
 
-    CompletableFuture<Optional<Bytes>> ofOffer(Ticket.Ref ref);
+    CompletableFuture<Optional<RecordFact.Text>> ofOffer(Ticket.Ref ref);
 
     /// Empty unless it has paid that bank. It waits for no twin.
     CompletableFuture<Optional<RecordFact.Text>> paidTo(int payee, Ticket.Ref ref);
 
     /// The latest with this id.
-    CompletableFuture<Optional<Bytes>> under(UUID id);
+    CompletableFuture<Optional<RecordFact.Text>> under(UUID id);
 }

@@ -22,6 +22,7 @@ import meridian.gateway.iso.Return;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Settlement;
+import meridian.gateway.iso.Surroundings;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Ticket;
@@ -31,7 +32,6 @@ import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.wire.Bytes;
-import meridian.protocol.wire.Writer;
 import meridian.transport.io.CoarseTimeouts;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +81,7 @@ public final class PaymentLog {
     public void offered(Outgoing payment, Ticket ticket, Seal seal) {
         if (shelf == null) return;
         var subject = new RowSubject(true, payment.payee, ticket.id(), ticket.ref(), payment.instruction.amount());
-        putText(subject, seal, payment.fields, payment.xml);
+        putText(subject, seal, payment.fields, Surroundings.of(payment.instruction), payment.xml);
     }
 
     public OwnTexts texts() {
@@ -104,7 +104,14 @@ public final class PaymentLog {
                     each.id,
                     each.seal,
                     each.payment.instruction().amount());
-            var text = textOf(subject, true, each.deadlineMs, each.seal, TextFields.of(each.payment), each.xml);
+            var text = textOf(
+                    subject,
+                    true,
+                    each.deadlineMs,
+                    each.seal,
+                    TextFields.of(each.payment),
+                    Surroundings.of(each.payment.instruction()),
+                    each.xml);
             byDay.computeIfAbsent(keptUntilMs(text) / RowKey.DAY_MS, _ -> new ArrayList<>())
                     .add(text.encoded());
         }
@@ -130,7 +137,7 @@ public final class PaymentLog {
         if (seal == null) return;
         RowSubject subject = sentBy(view.bank(), payment.payee, settlement.id(), seal, sent.amount());
         if (offered == null || !offered.ref().equals(subject.ref()))
-            putText(subject, seal, payment.fields, payment.xml);
+            putText(subject, seal, payment.fields, Surroundings.of(payment.instruction), payment.xml);
         putIfRejected(subject, settlement, view);
     }
 
@@ -164,6 +171,7 @@ public final class PaymentLog {
                 seal,
                 TextFields.of(
                         sent, original != null ? original : sent.original().id()),
+                Surroundings.NONE,
                 xml);
         putIfRejected(subject, settlement, view);
     }
@@ -185,6 +193,7 @@ public final class PaymentLog {
                 ticket.voucher(),
                 account,
                 fields,
+                Surroundings.NONE,
                 fitting(xml)));
     }
 
@@ -211,7 +220,17 @@ public final class PaymentLog {
         if (shelf == null) return;
         TextFields fields = TextFields.in(xml, original, genesis);
         put(new RecordFact.Text(
-                subject, clock.getAsLong(), false, 0, Reference.NONE, salt, EMPTY, null, fields, fitting(xml)));
+                subject,
+                clock.getAsLong(),
+                false,
+                0,
+                Reference.NONE,
+                salt,
+                EMPTY,
+                null,
+                fields,
+                Surroundings.NONE,
+                fitting(xml)));
     }
 
     /// From now on this is given the credits that a reader has been shown without their messages, on any thread.
@@ -330,12 +349,18 @@ public final class PaymentLog {
         return xml.size() <= MOST_XML_BYTES ? xml : EMPTY;
     }
 
-    private void putText(RowSubject subject, Seal seal, TextFields fields, byte[] xml) {
-        put(textOf(subject, false, 0, seal, fields, xml));
+    private void putText(RowSubject subject, Seal seal, TextFields fields, Surroundings surroundings, byte[] xml) {
+        put(textOf(subject, false, 0, seal, fields, surroundings, xml));
     }
 
     private RecordFact.Text textOf(
-            RowSubject subject, boolean isQueued, long deadlineMs, Seal seal, TextFields fields, byte[] xml) {
+            RowSubject subject,
+            boolean isQueued,
+            long deadlineMs,
+            Seal seal,
+            TextFields fields,
+            Surroundings surroundings,
+            byte[] xml) {
         return new RecordFact.Text(
                 subject,
                 clock.getAsLong(),
@@ -346,6 +371,7 @@ public final class PaymentLog {
                 EMPTY,
                 null,
                 fields,
+                surroundings,
                 fitting(new Bytes(xml)));
     }
 
@@ -355,10 +381,7 @@ public final class PaymentLog {
 
     private void put(RecordFact fact) {
         if (shelf == null) return;
-        if (fact instanceof RecordFact.Text text)
-            shelf.put(
-                    keptUntilMs(text),
-                    new Writer(512 + text.xml().size()).put(text).toBytes());
-        else shelf.put(clock.getAsLong() + lifeMs, fact.encoded());
+        long untilMs = fact instanceof RecordFact.Text text ? keptUntilMs(text) : clock.getAsLong() + lifeMs;
+        shelf.put(untilMs, fact.encoded());
     }
 }

@@ -37,7 +37,6 @@ import meridian.gateway.store.KeptRows;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.FeedEntry;
-import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /// One bank's record of payments, on a thread of its own, so that no payment waits for a row or a search. It does
@@ -75,7 +74,7 @@ public final class PaymentRecord {
             long lifeDays,
             SaltKeys keys,
             Function<Ticket, CompletableFuture<Optional<Fate>>> fates,
-            Function<Bytes, CompletableFuture<Settlement>> ending) {}
+            Function<RecordFact.Text, CompletableFuture<Settlement>> ending) {}
 
     /// One page of a search.
     ///
@@ -219,7 +218,7 @@ public final class PaymentRecord {
 
     private final class Texts implements OwnTexts {
         @Override
-        public CompletableFuture<Optional<Bytes>> ofOffer(Ticket.Ref ref) {
+        public CompletableFuture<Optional<RecordFact.Text>> ofOffer(Ticket.Ref ref) {
             return stored(ref)
                     .thenCompose(found -> found.isPresent()
                             ? completedFuture(found)
@@ -235,29 +234,26 @@ public final class PaymentRecord {
                             present -> present.rowNamed(new RowSubject.Name(true, ref))
                                     .filter(row ->
                                             row.paid() != null && row.subject().counterparty() == payee)
-                                    .flatMap(row -> present.record.textsOf(row, true).stream()
-                                            .filter(text -> text.xml().size() > 0)
-                                            .findFirst()),
+                                    .flatMap(present.record::wholeTextOf),
                             loop::post);
         }
 
-        private CompletableFuture<Optional<Bytes>> stored(Ticket.Ref ref) {
+        private CompletableFuture<Optional<RecordFact.Text>> stored(Ticket.Ref ref) {
             return once((present, _) -> present.hasTakenFacts(), FOR_A_TEXT)
                     .thenApplyAsync(
                             present -> present.rowNamed(new RowSubject.Name(true, ref))
-                                    .flatMap(present.record::xmlOf),
+                                    .flatMap(present.record::wholeTextOf),
                             loop::post);
         }
 
         @Override
-        public CompletableFuture<Optional<Bytes>> under(UUID id) {
+        public CompletableFuture<Optional<RecordFact.Text>> under(UUID id) {
             var query = new PaymentQuery(TEXTS_OF_AN_ID, true).direction(true).identifier(id.toString());
             return search(query, FOR_A_TEXT, loop::post)
                     .thenApply(found -> found.payments().stream()
                             .filter(row -> row.subject().id().equals(id))
                             .flatMap(row -> Stream.ofNullable(row.text()))
-                            .map(RecordFact.Text::xml)
-                            .filter(xml -> xml.size() > 0)
+                            .filter(text -> text.xml().size() > 0)
                             .findFirst());
         }
     }

@@ -1,5 +1,6 @@
 package meridian.gateway.record;
 
+import meridian.gateway.iso.Surroundings;
 import meridian.gateway.letter.Ticket;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Reference;
@@ -20,6 +21,7 @@ public sealed interface RecordFact extends Writable {
     /// @param seal its first 32 bytes
     /// @param voucher that of its ticket, or empty unless it is an offer to this bank
     /// @param account that such an offer was to credit, or null if its verdict had to name one
+    /// @param surroundings of a payment of this bank, and otherwise none
     /// @param xml with this transaction alone. Empty if it was paid unasked
     record Text(
             RowSubject subject,
@@ -31,6 +33,7 @@ public sealed interface RecordFact extends Writable {
             Bytes voucher,
             @Nullable AccountId account,
             TextFields fields,
+            Surroundings surroundings,
             Bytes xml)
             implements RecordFact {
         boolean isOffer() {
@@ -47,6 +50,7 @@ public sealed interface RecordFact extends Writable {
             out.u8('t').put(subject).u64(timeMs).bool(isQueued).i64(deadlineMs).put(seal);
             writeAccount(out.text(salt).bytes(voucher.array()), account)
                     .put(fields)
+                    .put(surroundings)
                     .bytes(xml.array());
         }
     }
@@ -126,6 +130,7 @@ public sealed interface RecordFact extends Writable {
                         new Bytes(in.bytes(Ticket.VOUCHER_BYTES)),
                         readAccount(in),
                         TextFields.read(in),
+                        Surroundings.read(in),
                         new Bytes(withXml ? in.bytes(in.remaining()) : new byte[0]));
             case 'r' ->
                 new Rejection(

@@ -15,7 +15,6 @@ import meridian.client.table.TableChanges;
 import meridian.client.table.Tables;
 import meridian.gateway.letter.Ticket;
 import meridian.protocol.proof.FeedEntry;
-import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
@@ -129,12 +128,9 @@ final class RecordTables {
         return texts;
     }
 
-    /// Of the earliest text that has any.
-    Optional<Bytes> xmlOf(RecordRow row) {
-        return textsOf(row, true).stream()
-                .map(RecordFact.Text::xml)
-                .filter(xml -> xml.size() > 0)
-                .findFirst();
+    /// The earliest that has its message.
+    Optional<RecordFact.Text> wholeTextOf(RecordRow row) {
+        return textsOf(row, true).stream().filter(text -> text.xml().size() > 0).findFirst();
     }
 
     void put(News news, TableChanges changes) {

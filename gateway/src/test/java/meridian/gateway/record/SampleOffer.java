@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import meridian.gateway.iso.Message;
+import meridian.gateway.iso.Surroundings;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Ticket;
 import meridian.gateway.store.Fate;
@@ -80,7 +81,8 @@ record SampleOffer(int number, Ticket ticket, long amount, TextFields fields) {
 
     RecordFact.Text textOf(FeedEntry paid, long timeMs) {
         var none = new Bytes(new byte[0]);
-        return new RecordFact.Text(RowSubject.of(paid), timeMs, false, 0, ticket.seal(), "", none, null, fields, none);
+        return new RecordFact.Text(
+                RowSubject.of(paid), timeMs, false, 0, ticket.seal(), "", none, null, fields, Surroundings.NONE, none);
     }
 
     FeedEntry credit(long height, int index, long timeMs) {

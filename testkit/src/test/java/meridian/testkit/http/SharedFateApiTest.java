@@ -2,6 +2,8 @@ package meridian.testkit.http;
 
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
+import static meridian.testkit.iso.IsoDocuments.pacs008;
+import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,8 +13,6 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -148,7 +148,6 @@ class SharedFateApiTest extends FollowUpsOverHttp {
     }
 
     @Test
-    @KnownBug("release")
     void aFlaggedCopyOfALaterDayIsNotReleasedOnceItsOriginalHasPaid() throws Exception {
         UUID id = randomUUID();
         String sent = payment(id, 29, "8");
@@ -157,9 +156,22 @@ class SharedFateApiTest extends FollowUpsOverHttp {
         assertEquals("ACSC", sendUnasked("B03", withoutUetr(dated(sent, 3))));
         cancel("B03", id);
 
-        List<String> row = rowOf(id);
+        assertEquals(List.of("PDNG", "investigate"), rowOf(id));
+        assertEquals(HELD, send("B03", pacs028(id)));
+    }
 
-        ExpectedFailure.promise(() -> assertEquals(List.of("PDNG", "investigate"), row));
+    @Test
+    void aLostOfferIsNoCopyOfItsNeighbourWhichHasPaid() throws Exception {
+        UUID id = randomUUID();
+        String byUetr = transaction(id, "B03-28", "B02-28", "8");
+        String byTxId = withoutUetr(withTxId(byUetr, "T28"));
+        String both = stampedAgo(pacs008("M28", byUetr, byTxId), 0);
+        accept(offer(both, "T28"));
+        SmallLedger.await("its credit", () -> balance("B02-28").equals("1008.00"));
+        restartTheGateway(id);
+        cancel("B03", id);
+
+        assertEquals(List.of("RJCT", "release"), rowOf(id));
     }
 
     @Test
