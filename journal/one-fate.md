@@ -41,7 +41,7 @@ Whatever ends a payment takes its names, in the operation that ends it. The bank
 - The writer knows its own offers, and each gateway knows its own. An original that is on offer at a spare does not hold back a copy's rejection at the writer. The payment is then rejected as a whole, and the original is held.
 - `POST /v1/transfers/{id}/cancel` speaks of an id. It has no text, and so cannot know of a copy.
 - Rejections by earlier releases took no names, and their word stands. An index that an earlier release wrote also lacks the names of this release's rejections, as an independent test of the upgrade showed.
-  To read the chain again would keep a large bank's gateway from writing for minutes, and fails where blocks are pruned. Pointers under the paid names would bind both releases, but need a second round for each rejection until the switch. Neither was built.
+  A gateway now [reads its chain again](bugs/index-lacks-rejections.md) for those. Pointers under the paid names would bind both releases, but need a second round for each rejection until the switch, and were not built.
 - A resend under a new `MsgId` takes that message's name only if it has no `TxId`. With one, a copy would have to lose both its UETR and its `TxId` as well.
 - A text whose debtor is unknown neither takes nor looks under the name that has the debtor's account. That matters only to a copy with no UETR that also gives its agent by another kind of identifier.
 - The model has no returns, and one text for each id. An independent reading found the resend under a new `MsgId` through that gap.

@@ -14,4 +14,7 @@ The other readers of a lone transaction decide nothing about copies. No release 
 
 Taking every lost text for flagged needs no new format, but it would hold every daily payment with an unchanged name and amount, and so make the second row common.
 
+**Seen on the way, and not cured.** If one of two such neighbours has a settlement date other than the day of its stamp, and the other has none, the second is held as a `possible_duplicate` once the first has paid.
+A resend of the whole message gets the same answer. The cause seems to be that a crowd's members still leave their message's name under the day of the stamp.
+
 **Tests.** `SharedFateApiTest.aFlaggedCopyOfALaterDayIsNotReleasedOnceItsOriginalHasPaid` and `aLostOfferIsNoCopyOfItsNeighbourWhichHasPaid`. Both failed before.

@@ -37,6 +37,7 @@ export const UNSERVED = new Set([
   "stalled",
   "key_not_in_force",
   "key_unavailable",
+  "unknown_rules",
   "chain_stuck",
 ]);
 

@@ -3,8 +3,8 @@ package meridian.client;
 /// A moment in a gateway's life, for health checks and metrics.
 ///
 /// @param problem why the bank cannot pay through this gateway, or empty if it can: `no_quorum`, `bank_suspended`,
-///     `key_not_in_force`, `key_unavailable`, `chain_stuck`, `share_used_up`, `stalled`, `opening`, `halted` or
-///     `stopped`
+///     `key_not_in_force`, `key_unavailable`, `unknown_rules`, `chain_stuck`, `share_used_up`, `stalled`, `opening`,
+///     `halted` or `stopped`
 /// @param quorum whether a new certificate arrived recently enough to accept writes
 /// @param height the highest certified height seen
 /// @param indexedBatches how much of the bank's chain this gateway knows

@@ -20,6 +20,9 @@ public final class Reasons {
     /// Refused or pending: the device that holds this gateway's payment key does not sign.
     public static final String KEY_UNAVAILABLE = "key_unavailable";
 
+    /// Refused or pending: the ledger runs a later version of the rules than this gateway knows.
+    public static final String UNKNOWN_RULES = "unknown_rules";
+
     /// The ledger goes on, but for seconds has taken nothing of this bank's, or this gateway's index has not.
     public static final String CHAIN_STUCK = "chain_stuck";
 
@@ -82,6 +85,9 @@ public final class Reasons {
 
     /// Whether sending again to the same gateway is of no use until somebody has acted.
     public static boolean needsOperator(String reason) {
-        return reason.equals(BANK_SUSPENDED) || reason.equals(KEY_NOT_IN_FORCE) || isLimit(reason);
+        return reason.equals(BANK_SUSPENDED)
+                || reason.equals(KEY_NOT_IN_FORCE)
+                || reason.equals(UNKNOWN_RULES)
+                || isLimit(reason);
     }
 }

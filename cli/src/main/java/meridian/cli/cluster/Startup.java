@@ -225,7 +225,7 @@ public final class Startup {
     private boolean isBarredFromPaying(Entry process, HttpResponse<byte[]> health) {
         if (Survey.errorIn(health, "error").equals(Api.CANNOT_OPEN))
             throw new CommandFailure(Survey.errorIn(health, "message") + "; see " + cluster.logOf(process));
-        return List.of("bank_suspended", "key_not_in_force", "key_unavailable", "share_used_up")
+        return List.of("bank_suspended", "key_not_in_force", "key_unavailable", "unknown_rules", "share_used_up")
                 .contains(Survey.errorIn(health, "error"));
     }
 

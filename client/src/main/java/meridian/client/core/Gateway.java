@@ -193,6 +193,11 @@ public final class Gateway implements Receiver {
         return engine.agents.hasNewForms();
     }
 
+    /// Whether the ledger is proven to run later rules than this build knows. No offer or verdict may be made then.
+    public boolean hasUnknownRules() {
+        return engine.tenure.rules().areUnknown();
+    }
+
     /// A roster that is no older than this call, by when [#agents] is no older either. It fails without a quorum.
     public CompletableFuture<Roster> confirmRoster(Duration timeout) {
         return call(timeout, deadline -> engine.reads.whileLive(() -> engine.rosters.confirm(deadline)));

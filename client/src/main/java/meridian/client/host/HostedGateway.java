@@ -37,6 +37,7 @@ import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
+import meridian.protocol.genesis.Genesis;
 import meridian.protocol.message.Message;
 import meridian.protocol.port.Network;
 import meridian.protocol.proof.RosterFile;
@@ -116,6 +117,7 @@ public final class HostedGateway implements AutoCloseable {
         ifItFails.accept(minutes::close);
         var environment = new Environment(
                 genesis,
+                Genesis.LATEST_RULES,
                 roster,
                 config.handovers(),
                 scheme,

@@ -16,6 +16,7 @@ import meridian.client.core.port.IdHash;
 import meridian.client.store.SavedFilter.Loaded;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.flow.Budget;
+import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.operation.SealNames;
@@ -168,7 +169,11 @@ final class IdTable implements AutoCloseable {
         for (int i = 0; i < 2 * count; i += 2) want(ids[i], ids[i + 1]);
     }
 
-    synchronized void write(List<Addition> additions) throws RocksDBException {
+    void write(List<Addition> additions) throws RocksDBException {
+        write(additions, false);
+    }
+
+    private synchronized void write(List<Addition> additions, boolean onlyEndedNames) throws RocksDBException {
         requireUsable();
         if (writeUnfinished) throw new IllegalStateException("an earlier write to the index failed");
         writeUnfinished = true;
@@ -176,10 +181,24 @@ final class IdTable implements AutoCloseable {
         for (Addition addition : additions) {
             int count = addition.outcomes().length + SealNames.countIn(addition.operations());
             if (recent.getLast().room() < count) seal(count);
-            add(addition, recent.getLast());
+            if (onlyEndedNames) addEndedNamesIn(addition, recent.getLast());
+            else add(addition, recent.getLast());
         }
         writeUnfinished = false;
         renewFilterIfDue();
+    }
+
+    boolean lacksEndedNames() {
+        return !stored.hasEndedNames();
+    }
+
+    /// See [meridian.client.core.port.GatewayStore#addEndedNames].
+    synchronized void addEndedNames(List<Addition> batches, boolean areLast) throws RocksDBException {
+        write(batches, true);
+        if (!areLast) return;
+        flush();
+        await(lastStored);
+        stored.markEndedNames();
     }
 
     /// Starts to make all that has been written durable.
@@ -247,10 +266,34 @@ final class IdTable implements AutoCloseable {
                         outcomeAndIndex,
                         addition.marker().height());
         }
+        added(run, first, addition.marker());
+    }
+
+    private void addEndedNamesIn(Addition batch, RecentIds run) throws RocksDBException {
+        int first = run.count();
+        var operation = new OperationCursor(summary.bank(), batch.operations());
+        for (int i = 0; operation.next(); i++) {
+            byte outcome = batch.outcomes()[i];
+            boolean hasPaid = operation.kind() == Kind.TRANSFER && outcome == Outcome.APPLIED.code();
+            if (hasPaid || SealNames.countIn(operation) == 0) continue;
+            long fingerprint = forWriting.fingerprint(batch.operations(), operation.start(), operation.end());
+            int outcomeAndIndex = IdRecords.outcomeAndIndex(outcome, operation.kind(), batch.firstIndex() + i);
+            addNames(
+                    operation,
+                    false,
+                    run,
+                    fingerprint,
+                    outcomeAndIndex,
+                    batch.marker().height());
+        }
+        added(run, first, summary.marker());
+    }
+
+    private void added(RecentIds run, int first, Marker reached) {
         run.publish();
         IdFilter current = filter;
         if (current != null) current.addAll(run.hashesFrom(first));
-        summary = summary.with(run.idsBefore() + run.count(), addition.marker());
+        summary = summary.with(run.idsBefore() + run.count(), reached);
     }
 
     /// The first transfer that applies with a name keeps it, and so does the first payment that ends unpaid with it.

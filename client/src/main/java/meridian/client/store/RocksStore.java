@@ -251,6 +251,19 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     }
 
     @Override
+    public boolean lacksEndedNames() {
+        IdTable current = readable;
+        return current != null && current.lacksEndedNames();
+    }
+
+    @Override
+    public CompletableFuture<Void> addEndedNames(List<Addition> batches, boolean areLast) {
+        var done = new CompletableFuture<Void>();
+        later(done, () -> table.addEndedNames(batches, areLast));
+        return done;
+    }
+
+    @Override
     public CompletableFuture<Void> clear() {
         return replace(false).thenApply(_ -> null);
     }

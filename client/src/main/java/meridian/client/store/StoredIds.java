@@ -1,8 +1,11 @@
 package meridian.client.store;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -29,6 +32,9 @@ final class StoredIds implements AutoCloseable {
 
     private static final System.Logger LOG = System.getLogger(StoredIds.class.getName());
 
+    /// A further copy of the summary while the index has all ended names. An earlier release leaves it behind.
+    static final byte[] NAMED = "summary-named".getBytes(US_ASCII);
+
     @FunctionalInterface
     interface IdSink {
         void accept(long high, long low);
@@ -41,6 +47,7 @@ final class StoredIds implements AutoCloseable {
     private final Sweeper sweeper;
     private final AtomicLong writes = new AtomicLong();
     private final LongAdder lookups = new LongAdder();
+    private volatile boolean hasEndedNames;
 
     StoredIds(RocksResources resources, Path folder) throws RocksDBException {
         database = RocksDB.open(resources.options(), RocksLogs.checked(folder));
@@ -77,6 +84,7 @@ final class StoredIds implements AutoCloseable {
 
     /// Reads it all, unless this release wrote it last. See [IndexAudit#readAll] for what it throws.
     void requireWhole(IndexSummary summary) throws RocksDBException {
+        hasEndedNames = Arrays.equals(database.get(IndexSummary.KEY), database.get(NAMED));
         if (IndexAudit.isVouchedFor(database)) return;
         LOG.log(
                 Level.INFO,
@@ -88,6 +96,20 @@ final class StoredIds implements AutoCloseable {
             database.write(how, batch);
         }
         awaitDurable();
+    }
+
+    /// See [meridian.client.core.port.GatewayStore#lacksEndedNames].
+    boolean hasEndedNames() {
+        return hasEndedNames;
+    }
+
+    /// Call it once they are written, while no write is under way.
+    void markEndedNames() throws RocksDBException {
+        try (var how = new WriteOptions().setDisableWAL(true)) {
+            database.put(how, NAMED, database.get(IndexSummary.KEY));
+        }
+        awaitDurable();
+        hasEndedNames = true;
     }
 
     /// How many writes have ended. A read that begins later sees them.
@@ -122,6 +144,7 @@ final class StoredIds implements AutoCloseable {
             }
             HashLog.append(batch, ids.idsBefore(), ids.hashesFrom(0));
             IndexAudit.putVouched(batch, summary.with(forgotten));
+            if (hasEndedNames) batch.put(NAMED, summary.with(forgotten).encoded());
             database.write(how, batch);
             writes.incrementAndGet();
             database.flush(soon);

@@ -94,7 +94,9 @@ public enum Obstacle {
     /// It is more than the caller's token may pay at once.
     ABOVE_MAX_AMOUNT(0, "", false),
     /// It is more than is left of that token's sum for the day.
-    ABOVE_DAILY_SUM(0, "", false);
+    ABOVE_DAILY_SUM(0, "", false),
+    /// The ledger runs a later version of the rules than this gateway knows.
+    UNKNOWN_RULES(0, "", false);
 
     private final int number;
     private final String code;

@@ -144,7 +144,7 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
         switch (event) {
             case PayeeEvent.Offered(Line line, Note.Offer letter) -> {
                 twins.heardFromOutside();
-                plan(letter.id(), taskFor(line, letter));
+                if (!gateway.hasUnknownRules()) plan(letter.id(), taskFor(line, letter));
             }
             case PayeeEvent.FromTwin(Line line, Note letter) -> twins.read(line, letter);
             case PayeeEvent.Read(long number, int payer, int textBytes, boolean isChecking) -> {
@@ -158,7 +158,9 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
                 Listing listed = listings.openWith(offer.ref());
                 if (listed != null) move(listed, stage);
             }
-            case PayeeEvent.Said verdict -> notary.add(verdict);
+            case PayeeEvent.Said verdict -> {
+                if (!gateway.hasUnknownRules()) notary.add(verdict);
+            }
             case PayeeEvent.Reply(Line line, Note letter) -> line.reply(Note.encode(letter));
             case PayeeEvent.Stale(Ticket ticket) -> searchAt(ticket.payer()).ask(ticket);
             case PayeeEvent.Hinted(int payer, Note.Unpaid hint) -> hinted(payer, hint);

@@ -127,6 +127,7 @@ public final class Offers {
     private @Nullable Obstacle make(Bid bid) {
         int payee = bid.terms.payee;
         long lifeMs = Math.min(leftMs(bid.deadlineMs), bid.mayWait ? TURN_MS : Long.MAX_VALUE);
+        if (gateway.hasUnknownRules()) return Obstacle.UNKNOWN_RULES;
         if (!bid.hasRoom) return Obstacle.TOO_MANY_OFFERS;
         if (!bid.isForSystem) {
             post.wake(payee, loop.wallMillis() + lifeMs);
@@ -154,6 +155,7 @@ public final class Offers {
     }
 
     private void advance(PayeeQueue queue) {
+        if (gateway.hasUnknownRules()) return;
         for (OpenOffer next = queue.first(); next != null; next = queue.first()) {
             boolean isLate = next.stage instanceof Queued(long lastMs) && runningMs() > lastMs;
             if (!isLate && !queue.mayLeave()) return;
@@ -177,7 +179,7 @@ public final class Offers {
     public void prolong(int from, Ticket.Ref ref) {
         OpenOffer offer = open.get(ref);
         if (offer == null || offer.payee() != from || !(offer.stage instanceof OnOffer before)) return;
-        if (leftMs(offer) > PROLONGED_MS * 3 / 4) return;
+        if (leftMs(offer) > PROLONGED_MS * 3 / 4 || gateway.hasUnknownRules()) return;
         long deadlineMs = Math.min(offer.bid.latestMs, offer.deadlineMs + PROLONGED_MS - leftMs(offer));
         Letter letter = deadlineMs > offer.deadlineMs ? post.ask(from, offer.bid.letterFor.apply(deadlineMs)) : null;
         if (letter == null) return;
@@ -229,7 +231,7 @@ public final class Offers {
     }
 
     public void tick() {
-        while (!byEnd.isEmpty() && leftMs(byEnd.first()) <= 0) giveUp(byEnd.first());
+        while (!byEnd.isEmpty() && (leftMs(byEnd.first()) <= 0 || gateway.hasUnknownRules())) giveUp(byEnd.first());
         queues.values().forEach(this::advance);
         while (!toRenew.isEmpty() && loop.nanoTime() - toRenew.firstEntry().getValue() >= 0)
             repeat(toRenew.pollFirstEntry().getKey());
@@ -284,7 +286,7 @@ public final class Offers {
     private void giveUp(OpenOffer offer) {
         offer.queue.ranOut(offer);
         Obstacle why = offer.stage instanceof Queued ? Obstacle.TOO_MANY_OFFERS : Obstacle.PAYEE_SILENT;
-        close(offer, new PaymentEvent.NoVerdict(why));
+        close(offer, new PaymentEvent.NoVerdict(gateway.hasUnknownRules() ? Obstacle.UNKNOWN_RULES : why));
     }
 
     private void close(OpenOffer offer, PaymentEvent heard) {

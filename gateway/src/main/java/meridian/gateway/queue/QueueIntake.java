@@ -11,15 +11,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import meridian.client.Status;
-import meridian.client.core.PostAccess;
 import meridian.gateway.iso.Instruction;
-import meridian.gateway.iso.LedgerCalls;
 import meridian.gateway.iso.Leeway;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Payment;
-import meridian.gateway.iso.SaltDeposit;
-import meridian.gateway.iso.SaltKeys;
-import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Settled;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.limit.DayCount;
@@ -43,8 +38,6 @@ final class QueueIntake {
     /// A pacs.009 needs no system's verdict, so as a rule it is paid at once. Its call waits as long as an instant
     /// payment's to say so.
     private static final Duration FIRST_TURN = Duration.ofSeconds(7);
-
-    private static final Duration FOR_THE_SECRET = Duration.ofSeconds(2);
 
     private static final Duration LOOK = Duration.ofMillis(20);
     private static final Duration FOR_A_SECOND_DISK = Duration.ofSeconds(5);
@@ -113,7 +106,7 @@ final class QueueIntake {
     CompletableFuture<?> begin(List<Slot> slots) {
         all = slots;
         ground.then(
-                agreeOnSecret().thenCompose(_ -> knownAmong(slots)),
+                ground.agreeOnSecret().thenCompose(_ -> knownAmong(slots)),
                 (known, _) -> step(() -> {
                     if (!ground.loop().tries(() -> sort(slots, Objects.requireNonNull(known))))
                         slots.forEach(slot -> slot.leavePending(QueueReasons.UNAVAILABLE));
@@ -121,26 +114,12 @@ final class QueueIntake {
         return done;
     }
 
-    /// The record knows a payment by its seal, so all gateways must make the same. Without that it is still queued.
-    private CompletableFuture<?> agreeOnSecret() {
-        SaltDeposit deposit = ground.means().keys().deposit();
-        PostAccess access = ground.gateway().post();
-        if (deposit.isAgreed(access)) return CompletableFuture.allOf();
-        var ledger = new LedgerCalls(ground.gateway(), ground.loop()::nanoTime, ground.loop()::post, FOR_THE_SECRET);
-        return deposit.agree(access, ledger, true).exceptionally(_ -> null);
-    }
-
     /// Says whether the record has them on two disks. It notes them only under the bank's secret, and otherwise a
     /// payment's first offer gives it its row.
     private CompletableFuture<Boolean> record() {
-        SaltKeys keys = ground.means().keys();
-        if (!keys.deposit().isAgreed(ground.gateway().post())) return CompletableFuture.completedFuture(true);
+        if (!ground.hasAgreedSecret()) return CompletableFuture.completedFuture(true);
         var waiting = new ArrayList<PaymentLog.Waiting>();
-        for (Stored each : stored) {
-            QueueTerms terms = each.entry.terms();
-            Seal seal = keys.seal(each.slot.name.content());
-            waiting.add(new PaymentLog.Waiting(each.slot.payment, each.slot.xml, terms.id(), seal, terms.deadlineMs()));
-        }
+        for (Stored each : stored) waiting.add(ground.waiting(each.entry.terms(), each.slot.payment, each.slot.xml));
         return ground.means().log().queued(ground.gateway().bank(), waiting);
     }
 

@@ -83,6 +83,7 @@ final class QueueTurns {
     }
 
     private List<Turn> screened(List<QueueEntry> entries, @Nullable List<Screened> found) {
+        if (found != null) new LongWaits(ground).review(entries, found);
         var turns = new ArrayList<Turn>(entries.size());
         for (int i = 0; i < entries.size(); i++) {
             var turn = new Turn(entries.get(i));

@@ -2,6 +2,8 @@ package meridian.gateway.record;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,11 @@ public interface OwnTexts {
         }
 
         @Override
+        public CompletableFuture<BitSet> lackingAmong(List<Ticket.Ref> refs) {
+            return completedFuture(new BitSet());
+        }
+
+        @Override
         public CompletableFuture<Optional<RecordFact.Text>> paidTo(int payee, Ticket.Ref ref) {
             return completedFuture(Optional.empty());
         }
@@ -32,6 +39,9 @@ public interface OwnTexts {
 
     /// Empty unless it has paid that bank. It waits for no twin.
     CompletableFuture<Optional<RecordFact.Text>> paidTo(int payee, Ticket.Ref ref);
+
+    /// The positions of those that have no row with a text. It names none while the record has facts to take.
+    CompletableFuture<BitSet> lackingAmong(List<Ticket.Ref> refs);
 
     /// The latest with this id.
     CompletableFuture<Optional<RecordFact.Text>> under(UUID id);

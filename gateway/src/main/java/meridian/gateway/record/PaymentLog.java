@@ -88,6 +88,11 @@ public final class PaymentLog {
         return texts;
     }
 
+    /// A text that was noted before this time may no longer give a row.
+    public long firstKeptMs() {
+        return shelf == null ? 0 : clock.getAsLong() - lifeMs + RowKey.DAY_MS;
+    }
+
     /// A payment that waits in this bank's queue, until its deadline at the latest.
     public record Waiting(Payment payment, byte[] xml, UUID id, Seal seal, long deadlineMs) {}
 
@@ -342,7 +347,12 @@ public final class PaymentLog {
     }
 
     private static RowSubject sentBy(int bank, int payee, UUID id, Seal seal, long amount) {
-        return new RowSubject(true, payee, id, Ticket.Ref.of(bank, id, seal.reference(), amount, true), amount);
+        return new RowSubject(true, payee, id, refOf(bank, id, seal, amount), amount);
+    }
+
+    /// That of the row of a payment by this bank.
+    public static Ticket.Ref refOf(int bank, UUID id, Seal seal, long amount) {
+        return Ticket.Ref.of(bank, id, seal.reference(), amount, true);
     }
 
     private static Bytes fitting(Bytes xml) {

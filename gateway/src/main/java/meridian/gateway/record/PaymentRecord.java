@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -236,6 +237,12 @@ public final class PaymentRecord {
                                             row.paid() != null && row.subject().counterparty() == payee)
                                     .flatMap(present.record::wholeTextOf),
                             loop::post);
+        }
+
+        @Override
+        public CompletableFuture<BitSet> lackingAmong(List<Ticket.Ref> refs) {
+            return once((present, _) -> present.hasTakenFacts(), FOR_A_TEXT)
+                    .thenApplyAsync(present -> present.lackingAmong(refs), loop::post);
         }
 
         private CompletableFuture<Optional<RecordFact.Text>> stored(Ticket.Ref ref) {

@@ -1,10 +1,13 @@
 package meridian.gateway.record;
 
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.view.FeedView;
+import meridian.gateway.letter.Ticket;
 import org.jspecify.annotations.Nullable;
 
 /// The record for one opening of the store and one lineage. Its first failure ends it. Unless a method says otherwise,
@@ -107,6 +110,18 @@ final class RecordLife {
     Optional<RecordRow> rowNamed(RowSubject.Name name) {
         return Optional.ofNullable(writer.heldRow(name))
                 .or(() -> Optional.ofNullable(record.rowNamed(name)).map(RecordTables.Stored::row));
+    }
+
+    /// See [OwnTexts#lackingAmong].
+    BitSet lackingAmong(List<Ticket.Ref> refs) {
+        var lacking = new BitSet();
+        for (int i = 0; hasTakenFacts && i < refs.size(); i++)
+            lacking.set(
+                    i,
+                    rowNamed(new RowSubject.Name(true, refs.get(i)))
+                            .filter(row -> !row.texts().isEmpty())
+                            .isEmpty());
+        return lacking;
     }
 
     void end(RuntimeException cause) {

@@ -91,6 +91,14 @@ record RecordRow(
         return new RecordRow(subject, List.of(), null, null, AcceptedAccounts.ANY, 0);
     }
 
+    /// An open row that has any text from `firstMs` on is kept, whichever comes first.
+    RecordRow with(RecordFact.Text text, Bytes place, long firstMs) {
+        RecordRow next = with(text, place);
+        if (texts.isEmpty() || !isOpen() || next.texts.getFirst().timeMs >= firstMs) return next;
+        long latestMs = Math.max(text.timeMs(), texts.getFirst().timeMs);
+        return latestMs < firstMs ? next : next.datedAt(latestMs);
+    }
+
     RecordRow with(RecordFact.Text text, Bytes place) {
         var added = new TextAt(place, text.timeMs(), text.fields().messageId().hashCode(), text.isQueued());
         var all = new ArrayList<>(texts);

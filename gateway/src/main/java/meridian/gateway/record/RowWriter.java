@@ -138,7 +138,7 @@ final class RowWriter {
                         ? new SearchTerms().text(text.fields()).toArray()
                         : null;
                 boolean isOwed = draft.row.lacksText() && draft.row.owedMs() > 0;
-                draft.row = draft.row.with(text, place);
+                draft.row = draft.row.with(text, place, firstMs());
                 if (isOwed && draft.row.isPaidOtherwise()) textCame.accept(fact.subject());
             }
             case RecordFact.Judged verdict -> {

@@ -1181,7 +1181,7 @@ components:
         problem:
           type: [string, "null"]
           description: >-
-            Why it cannot pay: `no_quorum`, `opening`, `bank_suspended`, `key_not_in_force`, `key_unavailable`, `chain_stuck`, `stalled`,
+            Why it cannot pay: `no_quorum`, `opening`, `bank_suspended`, `key_not_in_force`, `key_unavailable`, `unknown_rules`, `chain_stuck`, `stalled`,
             `share_used_up`, `halted` or `stopped`.
         epoch: { type: integer, format: int64 }
         height: { type: integer, format: int64 }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -64,6 +65,21 @@ class LongOpenRowsTest {
         site.catchUp();
 
         assertEquals(0, rowsOf(offer));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTextThatIsNotedAgainGivesARowBesideItsOldCopy(boolean oldComesLast) throws IOException {
+        SampleOffer offer = handOutForLong();
+        world.nowMs += 10 * RowKey.DAY_MS;
+        offer.handOut(site.log);
+        site.catchUp();
+
+        site.loseViews();
+        if (oldComesLast) Collections.reverse(site.untaken);
+        site.catchUp();
+
+        assertEquals(1, rowsOf(offer));
     }
 
     @Test

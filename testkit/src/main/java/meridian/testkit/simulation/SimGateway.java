@@ -34,6 +34,7 @@ import meridian.gateway.payer.BankPayer;
 import meridian.gateway.shard.Shards;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.genesis.Genesis;
 import meridian.protocol.message.Message;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
@@ -72,6 +73,7 @@ public final class SimGateway extends Host {
     private PublicKey keyOnDisk;
     private PublicKey keyInUse;
     private boolean spare;
+    private int rulesKnown = Genesis.LATEST_RULES;
 
     private int takeovers;
 
@@ -115,6 +117,17 @@ public final class SimGateway extends Host {
     /// How often it has become the writer: at a start, or by taking over from another.
     public int takeovers() {
         return takeovers;
+    }
+
+    /// From its next start it stands for a release that knows no later version of the rules.
+    public void knowRulesUpTo(int version) {
+        rulesKnown = version;
+    }
+
+    /// Kills it and leaves it the index of a release that gave rejections no names.
+    public void takeIndexOfAnEarlierRelease() {
+        kill();
+        requireNonNull(index).dropEndedNames();
     }
 
     /// Kills it and leaves it an empty disk.
@@ -319,6 +332,7 @@ public final class SimGateway extends Host {
         var scheme = new MeteredSignatures(founding.scheme, machine.processor());
         var environment = new Environment(
                 founding.genesis,
+                rulesKnown,
                 roster,
                 List.of(),
                 scheme,

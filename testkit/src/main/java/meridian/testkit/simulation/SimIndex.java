@@ -35,6 +35,7 @@ final class SimIndex implements GatewayStore {
     private long idleAtNanos;
     private boolean damaged;
     private long floorMs;
+    private boolean lacksEndedNames;
 
     /// @param writer a loop of the gateway's process, on which writes finish
     /// @param indexed hears the height of each addition
@@ -54,7 +55,7 @@ final class SimIndex implements GatewayStore {
         next.evidence.addAll(evidence);
         next.raiseFloor(floorMs, Duration.ZERO);
         next.early = early;
-
+        if (lacksEndedNames) next.dropEndedNames();
         next.damaged = damaged;
         return next;
     }
@@ -66,6 +67,17 @@ final class SimIndex implements GatewayStore {
 
     void loseEarlyCertificates() {
         early = new SimEarlyStore();
+    }
+
+    /// Leaves it as an earlier release would have written it.
+    void dropEndedNames() {
+        rows.entrySet().removeIf(each -> SealNames.isOfAName(each.getKey()) && !hasPaid(each.getValue()));
+        lacksEndedNames = !additions.isEmpty();
+    }
+
+    private boolean hasPaid(Row row) {
+        return row.outcome == Outcome.APPLIED
+                && Operations.unpack(bank, row.packed).getFirst().kind() == Kind.TRANSFER;
     }
 
     /// Makes every lookup fail until the index is replaced.
@@ -118,6 +130,19 @@ final class SimIndex implements GatewayStore {
     }
 
     @Override
+    public boolean lacksEndedNames() {
+        return lacksEndedNames;
+    }
+
+    @Override
+    public CompletableFuture<Void> addEndedNames(List<Addition> batches, boolean areLast) {
+        return write(() -> {
+            batches.forEach(this::addRows);
+            if (areLast) lacksEndedNames = false;
+        });
+    }
+
+    @Override
     public CompletableFuture<Void> clear() {
         return write(() -> keepOnly(0));
     }
@@ -134,6 +159,7 @@ final class SimIndex implements GatewayStore {
         additions.clear();
         rows.clear();
         damaged = false;
+        lacksEndedNames = false;
         floorMs = 0;
         kept.forEach(this::apply);
     }
@@ -166,6 +192,10 @@ final class SimIndex implements GatewayStore {
 
     private void apply(Addition addition) {
         additions.add(addition);
+        addRows(addition);
+    }
+
+    private void addRows(Addition addition) {
         var cursor = new OperationCursor(bank, addition.operations());
         for (int i = 0; cursor.next(); i++) {
             var outcome = Outcome.of(addition.outcomes()[i]);

@@ -1,7 +1,13 @@
 package meridian.gateway.record;
 
+import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import meridian.gateway.letter.Ticket;
 import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +19,34 @@ public final class CountedNotes implements FactShelf {
 
     public PaymentLog log() {
         return new PaymentLog(this, 1, 14, () -> 1);
+    }
+
+    /// One whose rows last only for this time, and which lacks every row while no note is saved.
+    public PaymentLog logForgettingAfter(Duration life, LongSupplier clock) {
+        var texts = new OwnTexts() {
+            @Override
+            public CompletableFuture<BitSet> lackingAmong(List<Ticket.Ref> refs) {
+                var lacking = new BitSet();
+                lacking.set(0, refs.size(), saved == 0);
+                return CompletableFuture.completedFuture(lacking);
+            }
+
+            @Override
+            public CompletableFuture<Optional<RecordFact.Text>> ofOffer(Ticket.Ref ref) {
+                return NONE.ofOffer(ref);
+            }
+
+            @Override
+            public CompletableFuture<Optional<RecordFact.Text>> paidTo(int payee, Ticket.Ref ref) {
+                return NONE.paidTo(payee, ref);
+            }
+
+            @Override
+            public CompletableFuture<Optional<RecordFact.Text>> under(UUID id) {
+                return NONE.under(id);
+            }
+        };
+        return new PaymentLog(this, 1, 0, () -> clock.getAsLong() - life.toMillis(), texts);
     }
 
     public int saved() {

@@ -163,8 +163,8 @@ class SharedFateApiTest extends FollowUpsOverHttp {
     @Test
     void aLostOfferIsNoCopyOfItsNeighbourWhichHasPaid() throws Exception {
         UUID id = randomUUID();
-        String byUetr = transaction(id, "B03-28", "B02-28", "8");
-        String byTxId = withoutUetr(withTxId(byUetr, "T28"));
+        String byUetr = dated(transaction(id, "B03-28", "B02-28", "8"), 0);
+        String byTxId = byUetr.replaceFirst("<UETR>.*</UETR>", tag("TxId", "T28"));
         String both = stampedAgo(pacs008("M28", byUetr, byTxId), 0);
         accept(offer(both, "T28"));
         SmallLedger.await("its credit", () -> balance("B02-28").equals("1008.00"));

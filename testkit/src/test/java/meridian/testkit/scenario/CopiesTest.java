@@ -202,6 +202,28 @@ class CopiesTest {
         assertTrue(report.contains("one like it was rejected at"), report);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norDoesTheCopyOfARejectionThatAnEarlierReleaseIndexed(boolean isDeclined) {
+        var run = new Run(4);
+        String sent = run.xml(Run.plain(true, Field.GIVEN, Field.GIVEN, Spelling.BIC), run.names(1));
+        if (isDeclined) run.change(Kind.FREEZE);
+        assertTrue(run.send(isDeclined ? sent : Run.flawed(sent)).contains("RJCT"));
+        if (isDeclined) run.change(Kind.UNFREEZE);
+        // A kill may take the index back, and what is fetched again has its names.
+        for (int i = 0; i < 200; i++) run.change(Kind.UNFREEZE);
+        run.consortium.runFor(ofSeconds(3));
+        for (var gateway : run.consortium.bank(0).gateways()) {
+            gateway.takeIndexOfAnEarlierRelease();
+            gateway.start();
+        }
+        run.consortium.runFor(ofSeconds(5));
+
+        String report = run.send(sent.replaceAll("<UETR>.*</UETR>", ""));
+        assertTrue(report.contains("one like it was rejected at"), report);
+        assertEquals(0, run.payeesBalance() - run.before);
+    }
+
     @Test
     @KnownBug("expected: <0> but was: <1>")
     void norDoesTheCopyOfWhatAnEarlierReleaseRejected() {

@@ -15,6 +15,7 @@ import meridian.protocol.witness.WitnessPool;
 
 /// All that a gateway is given by whoever runs it: the production host, or the simulator.
 ///
+/// @param rulesKnown the highest version of the rules under which it may write
 /// @param roster says which nodes to ask first: the founding one, or the last that this gateway proved
 /// @param handovers any that are known from the genesis on; the rest come from nodes
 /// @param bank its index in the roster
@@ -22,6 +23,7 @@ import meridian.protocol.witness.WitnessPool;
 /// @param random used on the loop only. Opening batches take their nonces from it, so no two lives may share a seed
 public record Environment(
         Genesis genesis,
+        int rulesKnown,
         Roster roster,
         List<Handover> handovers,
         SignatureScheme scheme,

@@ -57,6 +57,15 @@ public interface GatewayStore {
     /// @param horizon by about when their space should be free
     void raiseFloor(long toMs, Duration horizon);
 
+    /// Whether an earlier release has added batches, and so has left out the
+    /// [ended names][meridian.protocol.operation.SealNames#ended] in them.
+    boolean lacksEndedNames();
+
+    /// Adds those of batches that the index has. The marker stays.
+    ///
+    /// @param areLast whether it then lacks none
+    CompletableFuture<Void> addEndedNames(List<Addition> batches, boolean areLast);
+
     /// Forgets every id, after the additions made so far and before any later one.
     CompletableFuture<Void> clear();
 

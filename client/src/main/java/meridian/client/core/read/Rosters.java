@@ -27,6 +27,7 @@ import meridian.protocol.proof.FeedSection;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.RosterPages;
 import meridian.protocol.proof.RosterProof;
+import meridian.protocol.proof.WindowSummary;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +117,7 @@ public final class Rosters {
         provenHeight = 0;
         fetching = null;
         agents.restarted();
+        tenure.rules().restarted();
     }
 
     /// A roster that is no older than this call, by when the [Agents] are no older either.
@@ -144,6 +146,8 @@ public final class Rosters {
 
     /// Returns the page once the roster names every bank in it.
     public CompletableFuture<ProvenPage> named(ProvenPage page, long deadlineNanos) {
+        tenure.rules().inBlock(page.page().end().stamp(), page.throughHeight());
+        tenure.yieldToUnknownRules();
         int highest = 0;
         for (FeedSection section : page.page().sections()) highest = Math.max(highest, section.highestBank());
         return once(current.hasBank(highest), page.throughHeight(), deadlineNanos)
@@ -213,6 +217,10 @@ public final class Rosters {
     private CompletableFuture<Reads.Head> look(long minHeight, long deadlineNanos) {
         long askedNanos = fitness.running();
         return reads.newHead(minHeight, route(), deadlineNanos).thenApply(head -> {
+            WindowSummary window = head.proof().summary().window();
+            tenure.sawRules(
+                    window == null ? null : window.stamp(),
+                    head.anchor().commit().height());
             fitness.looked(askedNanos);
             long timeMillis = head.anchor().commit().timeMillis();
             fitness.follow(bank, head.proof().state().usage().log(), timeMillis);

@@ -10,6 +10,8 @@ import meridian.protocol.agent.CurrentBranch;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.chain.BatchHeader;
 import meridian.protocol.committee.Committee;
+import meridian.protocol.genesis.FifthRules;
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.proof.Handover;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +43,10 @@ public final class Switchover {
     public void committeeChanged(Committee previous, Committee next) {
         boolean isSame = Set.copyOf(previous.members()).equals(Set.copyOf(next.members()));
         if (agents.view().fourth() != null) {
-            if (isSame) guessBranch(previous);
+            // Under the last version that it knows, a switch can only be to rules that forbid it to open.
+            int version = agents.view().fifth() == null ? FourthRules.VERSION : FifthRules.VERSION;
+            if (isSame && tenure.rules().knows(version + 1)) guessBranch(previous);
+            else if (isSame) rosters.poll();
             return;
         }
         if (isSame && tenure.state() == GatewayState.WRITING) reopenIfClosedAt(next.firstHeight() - 1);

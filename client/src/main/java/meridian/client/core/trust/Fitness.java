@@ -31,6 +31,7 @@ public final class Fitness {
     private final int bank;
     private final long quorumTimeoutNanos;
     private final Certificates certificates;
+    private final RulesInForce rules;
     private @Nullable Roster proven;
     private boolean isShareUsedUp;
     private boolean canSign = true;
@@ -48,9 +49,14 @@ public final class Fitness {
         bank = environment.bank();
         quorumTimeoutNanos = environment.settings().quorumTimeout().toNanos();
         this.certificates = certificates;
+        rules = new RulesInForce(environment);
         startedNanos = ranNanos = tickNanos = progressNanos = loop.nanoTime();
         wokenNanos = lookedNanos = tickNanos - LOOKING_NANOS;
         servedNanos = tickNanos - TAKEOVER_NANOS;
+    }
+
+    public RulesInForce rules() {
+        return rules;
     }
 
     /// A roster from a file may be years old, so only one that was proven in this life counts.
@@ -123,8 +129,9 @@ public final class Fitness {
         return now;
     }
 
-    /// Why no batch of this key can be applied, or null if one can.
+    /// Why no batch of this key can be applied or may be signed, or null.
     public @Nullable String barTo(PublicKey paymentKey) {
+        if (rules.areUnknown()) return Reasons.UNKNOWN_RULES;
         if (proven == null || !proven.hasBank(bank) || proven.mayPay(bank, paymentKey))
             return canSign ? null : Reasons.KEY_UNAVAILABLE;
         return proven.bank(bank).suspended() ? Reasons.BANK_SUSPENDED : Reasons.KEY_NOT_IN_FORCE;

@@ -60,6 +60,7 @@ public final class BankChain {
     private final Environment environment;
     private final Loop loop;
     private final ChainPages pages;
+    private final EndedNames endedNames;
     private final Listener listener;
     private final Backoff failures = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
     private Marker marker = Marker.START;
@@ -96,6 +97,7 @@ public final class BankChain {
         this.environment = environment;
         this.loop = environment.loop();
         this.pages = new ChainPages(environment, queries);
+        this.endedNames = new EndedNames(environment, queries);
         this.listener = listener;
         this.restartHeight = restartHeight;
         resumeAt(environment.store().marker());
@@ -228,7 +230,7 @@ public final class BankChain {
 
     private void forget() {
         generation++;
-
+        endedNames.forget();
         pages.forget();
         marker = Marker.START;
         voucher = null;
@@ -304,6 +306,11 @@ public final class BankChain {
         pages.charge(pulling, unindexedPulled);
         boolean indexKeepsUp = unindexedOperations <= environment.settings().maxQueuedOperations();
         if (mayPull() && length() < knownLength && indexKeepsUp && pages.hasRoom()) pull(pages.next(marker, route()));
+    }
+
+    /// Adds in the background what an earlier release has left out of the index.
+    void complete() {
+        if (isTrusted() && headSeen) endedNames.advance(length());
     }
 
     /// Asks the members whether there is more, in case a push was lost.

@@ -21,6 +21,7 @@ import meridian.client.core.trust.Floor;
 import meridian.client.core.trust.Nodes;
 import meridian.client.core.trust.ProvenBatches;
 import meridian.client.core.trust.Queries;
+import meridian.client.core.trust.RulesInForce;
 import meridian.client.core.write.Phase.Ended;
 import meridian.client.core.write.Phase.Following;
 import meridian.client.core.write.Phase.Opening;
@@ -39,6 +40,7 @@ import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BatchProof;
 import meridian.protocol.proof.BatchResult;
+import meridian.protocol.proof.RulesStamp;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import org.jspecify.annotations.Nullable;
@@ -171,6 +173,23 @@ public final class Tenure implements BankChain.Listener {
         writes.readmitWithheld();
     }
 
+    public RulesInForce rules() {
+        return fitness.rules();
+    }
+
+    /// Takes the stamp of a proven state, which is null before version 5 of the rules.
+    public void sawRules(@Nullable RulesStamp stamp, long height) {
+        boolean couldOpen = rules().allowOpening();
+        rules().inState(stamp, height);
+        yieldToUnknownRules();
+        if (!couldOpen) openIfReady();
+    }
+
+    /// Under such rules it signs not even what it has admitted, and leaves the writing to a gateway that knows them.
+    public void yieldToUnknownRules() {
+        if (rules().areUnknown() && isLive() && !(phase instanceof Following)) enter(new Following(false));
+    }
+
     /// Whether checked transfers wait for a proof of the window that is recent, and from after this life's opening.
     public boolean lacksWindow() {
         if (!writes.withholds()) return false;
@@ -238,7 +257,7 @@ public final class Tenure implements BankChain.Listener {
 
     /// Whether it has all that it needs to follow the chain's last writer.
     public boolean canTakeOver() {
-        return chain.isNearlyCurrent() && !chain.isIndexStalled() && horizon.isKnown();
+        return rules().allowOpening() && chain.isNearlyCurrent() && !chain.isIndexStalled() && horizon.isKnown();
     }
 
     /// Repeats the early answers of its earlier lives, while no opening can bring them into the index.
@@ -328,6 +347,7 @@ public final class Tenure implements BankChain.Listener {
         // A writer's chain is usually a moment behind some certificate, and pushes are about to mend that.
         // They bring nothing that another gateway has written.
         if (state() != WRITING || outbox.oldest() == null || mayBeSuperseded()) chain.catchUp();
+        if (!isOpening()) chain.complete();
         outbox.ids().trim();
         writes.tick();
         fitness.tick(state(), chain.length(), outbox.oldest() != null || chain.length() < chain.knownLength());
@@ -447,7 +467,7 @@ public final class Tenure implements BankChain.Listener {
     }
 
     private void open() {
-        if (!signer.isAvailable()) return;
+        if (!signer.isAvailable() || !rules().allowOpening()) return;
         listener.opens();
         openedOn = branch;
         try {
