@@ -32,7 +32,7 @@ import org.rocksdb.WriteBatch;
 /// [Tables] in an open RocksDB, with a column family for each. Its first failure ends it.
 final class OpenTables implements Tables, AutoCloseable {
     @FunctionalInterface
-    interface Use<T> {
+    interface Use<T extends @Nullable Object> {
         T of(RocksDB db) throws RocksDBException;
     }
 
@@ -76,17 +76,10 @@ final class OpenTables implements Tables, AutoCloseable {
 
     @Override
     public byte @Nullable [] get(Table table, byte[] key) {
-        return getAll(table, List.of(key)).getFirst();
-    }
-
-    @Override
-    public List<byte @Nullable []> getAll(Table table, List<byte[]> keys) {
-        return use(_ -> {
+        return this.<byte @Nullable []>use(_ -> {
             ColumnFamilyHandle family = families.get(table);
-            var values = new ArrayList<byte @Nullable []>(keys.size());
-            // RocksDB's multiGetAsList reports a damaged row as absent.
-            for (byte[] key : keys) values.add(family == null ? null : db.get(family, key));
-            return values;
+            // RocksDB's multiGetAsList would report a damaged row as absent.
+            return family == null ? null : db.get(family, key);
         });
     }
 
@@ -258,7 +251,7 @@ final class OpenTables implements Tables, AutoCloseable {
         failure.compareAndSet(null, cause);
     }
 
-    <T> T use(Use<T> use) {
+    <T extends @Nullable Object> T use(Use<T> use) {
         using.readLock().lock();
         try {
             requireOpen();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import meridian.client.store.RocksResources;
 import meridian.client.store.RocksTables;
+import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -25,7 +26,7 @@ final class TableOptions {
     }
 
     /// For all tables of one bank.
-    private static final long WRITE_BUFFER_BYTES = 16 << 20;
+    private static final long WRITE_BUFFER_BYTES = 32 << 20;
 
     private static final Cache CACHE = new LRUCache(96 << 20, 4, false, 0.8);
     private static final BloomFilter FILTER = new BloomFilter(10);
@@ -44,7 +45,7 @@ final class TableOptions {
             // The views have no log, so a crash must lose only their last writes, whole.
             .setAtomicFlush(true)
             .setDbWriteBufferSize(WRITE_BUFFER_BYTES)
-            .setMaxTotalWalSize(4 * WRITE_BUFFER_BYTES)
+            .setMaxTotalWalSize(2 * WRITE_BUFFER_BYTES)
             // No logged row depends on another.
             .setWalRecoveryMode(WALRecoveryMode.SkipAnyCorruptedRecords)
             .setAllowConcurrentMemtableWrite(false)
@@ -70,13 +71,12 @@ final class TableOptions {
     static final WriteOptions LOGGED = new WriteOptions();
     static final WriteOptions UNLOGGED = new WriteOptions().setDisableWAL(true);
 
-    private static final ColumnFamilyOptions REWRITTEN =
-            common().setTableFormatConfig(RocksTables.within(CACHE, FILTER));
+    private static final ColumnFamilyOptions REWRITTEN = common().setTableFormatConfig(filtered());
 
     /// Nearly every id that is looked up is new.
     private static final ColumnFamilyOptions BY_ID = growing()
-            .setTableFormatConfig(RocksTables.within(CACHE, FILTER))
-            .setMemtablePrefixBloomSizeRatio(0.01)
+            .setTableFormatConfig(filtered())
+            .setMemtablePrefixBloomSizeRatio(0.005)
             .setMemtableWholeKeyFiltering(true);
 
     private static final ColumnFamilyOptions SELDOM_READ =
@@ -87,9 +87,11 @@ final class TableOptions {
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setLevel0FileNumCompactionTrigger(16);
 
-    /// Its rows are deflated already, and are added at the ends of a few ranges.
-    private static final ColumnFamilyOptions APPENDED =
-            common().setTableFormatConfig(RocksTables.within(CACHE)).setCompressionType(CompressionType.NO_COMPRESSION);
+    /// Its rows are added at the ends of a few ranges. Most are a few messages, which compress well only together.
+    private static final ColumnFamilyOptions APPENDED = common().setTableFormatConfig(
+                    RocksTables.within(CACHE).setBlockSize(64 << 10))
+            .setCompressionType(CompressionType.ZSTD_COMPRESSION)
+            .setCompressionOptions(QUICKEST);
 
     private TableOptions() {}
 
@@ -102,6 +104,12 @@ final class TableOptions {
         if (table.equals(Table.MIRROR)) return APPENDED;
         if (table.equals(Table.NAMES) || table.equals(Table.PARTIES)) return SELDOM_READ;
         return table.day().isPresent() || table.paymentsDay().isPresent() ? OF_A_DAY : REWRITTEN;
+    }
+
+    /// A look-up asks the filter of each file. Most files are young and small, and theirs need not be sought in the
+    /// cache.
+    private static BlockBasedTableConfig filtered() {
+        return RocksTables.within(CACHE, FILTER).setPinL0FilterAndIndexBlocksInCache(true);
     }
 
     private static ColumnFamilyOptions common() {

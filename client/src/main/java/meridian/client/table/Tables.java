@@ -1,7 +1,6 @@
 package meridian.client.table;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +25,6 @@ public interface Tables {
     }
 
     byte @Nullable [] get(Table table, byte[] key);
-
-    /// By position.
-    List<byte @Nullable []> getAll(Table table, List<byte[]> keys);
 
     /// From this key upwards.
     void scan(Table table, byte[] from, Visitor visitor);

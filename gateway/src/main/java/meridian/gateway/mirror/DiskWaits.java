@@ -62,6 +62,7 @@ final class DiskWaits {
 
     /// @param mayMeetATwin false once it has long called in vain
     void review(StoredLogs logs, Twins twins, long syncedWrites, boolean mayMeetATwin) {
+        if (waits.isEmpty()) return;
         waits.removeIf(wait -> wait.answer.isDone());
         for (Wait wait : List.copyOf(waits)) {
             wait.chunks.replaceAll((log, chunks) -> {

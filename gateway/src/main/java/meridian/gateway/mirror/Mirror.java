@@ -132,7 +132,8 @@ public final class Mirror {
         var places = new CompletableFuture<List<Place>>();
         answer(places, () -> {
             writeGathered();
-            places.complete(living().append(shelf, LogName.dayOf(keepUntilMs), rows));
+            List<MirrorRow> placed = living().append(shelf, LogName.dayOf(keepUntilMs), rows);
+            places.complete(placed.stream().map(MirrorRow::place).toList());
         });
         return places;
     }

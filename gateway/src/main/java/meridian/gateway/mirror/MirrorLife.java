@@ -2,6 +2,7 @@ package meridian.gateway.mirror;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -104,11 +105,11 @@ final class MirrorLife {
         followNext(all, done);
     }
 
-    List<Place> append(Shelf shelf, int lastDay, List<byte[]> rows) {
+    List<MirrorRow> append(Shelf shelf, int lastDay, List<byte[]> rows) {
         var log = new LogName(shelf, lastDay, logs.life());
-        List<Place> places = logs.append(log, rows);
+        List<MirrorRow> placed = logs.append(log, rows);
         if (!rows.isEmpty()) wrote(log);
-        return places;
+        return placed;
     }
 
     void takeIn(LogName log, List<Chunk> chunks) {
@@ -131,7 +132,7 @@ final class MirrorLife {
                 rolls.heard(answer);
             }
             case Fetch(LogName log, int from, int last) -> {
-                List<Chunk> chunks = logs.read(log, from, PAGE_BYTES);
+                List<Chunk> chunks = logs.read(log, from, PAGE_BYTES, Chunk::deflated);
                 int through = chunks.isEmpty()
                         ? Math.min(last, lastOf(log))
                         : chunks.getLast().number();
@@ -168,7 +169,8 @@ final class MirrorLife {
         if (isSyncing || syncedWrites == writes) return writes;
         isSyncing = true;
         long covered = writes;
-        List<Head> heads = unsynced.stream().map(logs::headOf).toList();
+        var heads = new ArrayList<Head>(unsynced.size());
+        for (LogName log : unsynced) heads.add(logs.headOf(log));
         unsynced.clear();
         var _ = logs.tables()
                 .sync()

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import meridian.client.table.Table;
 import meridian.client.table.TableChanges;
 import meridian.client.table.Tables;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /// A log's *position* is the chunk through which the store has all, and the follower has taken all. It is kept in a
 /// view, so it is lost whenever rows may have been, and then stops at the first chunk that is missing.
 final class StoredLogs {
+    private static final int KEY_BYTES = Long.BYTES + Place.BYTES - Short.BYTES;
+
     private final Tables tables;
     private final long owner;
     private final long life;
@@ -66,7 +69,8 @@ final class StoredLogs {
     }
 
     Head headOf(LogName log) {
-        return heads.getOrDefault(log, new Head(log, 0, 0));
+        Head head = heads.get(log);
+        return head != null ? head : new Head(log, 0, 0);
     }
 
     boolean hasQueue() {
@@ -78,7 +82,7 @@ final class StoredLogs {
     }
 
     /// Adds to a log of this life.
-    List<Place> append(LogName log, List<byte[]> rows) {
+    List<MirrorRow> append(LogName log, List<byte[]> rows) {
         var chunks = new ArrayList<Chunk>();
         var placed = new ArrayList<MirrorRow>(rows.size());
         int number = headOf(log).last();
@@ -88,7 +92,7 @@ final class StoredLogs {
         }
         write(log, chunks);
         follow(log, chunks, placed);
-        return placed.stream().map(MirrorRow::place).toList();
+        return placed;
     }
 
     /// Adds what another disk had.
@@ -110,13 +114,20 @@ final class StoredLogs {
 
     /// At least one chunk, if there is any from that one on.
     List<Chunk> read(LogName log, int from, int bytes) {
+        return read(log, from, bytes, UnaryOperator.identity());
+    }
+
+    /// The same in another form, whose bytes are what counts.
+    List<Chunk> read(LogName log, int from, int bytes, UnaryOperator<Chunk> form) {
         var chunks = new ArrayList<Chunk>();
         byte[] prefix = new Writer().i64(owner).put(log).toBytes();
         int[] left = {bytes};
         tables.scan(Table.MIRROR, keyOf(owner, log, from), (key, packed) -> {
-            left[0] -= packed.length + 2 * Integer.BYTES;
-            if (!Tables.beginsWith(key, prefix) || (left[0] < 0 && !chunks.isEmpty())) return false;
-            chunks.add(new Chunk(numberIn(key), packed));
+            if (!Tables.beginsWith(key, prefix)) return false;
+            Chunk chunk = form.apply(new Chunk(numberIn(key), packed));
+            left[0] -= chunk.packed().length + 2 * Integer.BYTES;
+            if (left[0] < 0 && !chunks.isEmpty()) return false;
+            chunks.add(chunk);
             return chunks.size() < TwinWord.MOST_IN_ONE;
         });
         return chunks;
@@ -177,7 +188,7 @@ final class StoredLogs {
     }
 
     private static byte[] keyOf(long owner, LogName log, int number) {
-        return new Writer(32).i64(owner).put(log).u32(number).toBytes();
+        return new Writer(KEY_BYTES).i64(owner).put(log).u32(number).finish();
     }
 
     private static LogName logIn(byte[] key) {

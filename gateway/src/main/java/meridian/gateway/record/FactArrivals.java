@@ -7,6 +7,7 @@ import java.util.Queue;
 import meridian.client.table.Table;
 import meridian.client.table.TableChanges;
 import meridian.client.table.Tables;
+import meridian.gateway.mirror.Place;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
@@ -25,6 +26,10 @@ final class FactArrivals {
 
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private long waitingBytes;
+    /// Of the last batch that has been written.
+    private @Nullable Tables lastOpening;
+
+    private long lastNumber;
     private @Nullable Tables opening;
     private long nextNumber;
     private final List<Waiting> unwritten = new ArrayList<>();
@@ -40,10 +45,13 @@ final class FactArrivals {
             });
             opening = tables;
         }
-        var places =
-                new Writer().list(facts, (out, each) -> out.bytes(each.place().array()));
-        views.put(Table.PAYMENT_LOG, keyOf(nextNumber), places.toBytes());
-        long bytes = facts.stream().mapToLong(each -> each.fact().length).sum();
+        var places = new Writer(Integer.BYTES + facts.size() * (Integer.BYTES + Place.BYTES)).u32(facts.size());
+        long bytes = 0;
+        for (FactShelf.Shelved each : facts) {
+            places.put(each.place());
+            bytes += each.fact().length;
+        }
+        views.put(Table.PAYMENT_LOG, keyOf(nextNumber), places.finish());
         unwritten.add(new Waiting(tables, new Batch(nextNumber++, facts), bytes));
     }
 
@@ -52,6 +60,8 @@ final class FactArrivals {
         for (Waiting each : unwritten) {
             waiting.add(each);
             waitingBytes += each.bytes;
+            lastOpening = each.opening;
+            lastNumber = each.batch.number;
         }
         unwritten.clear();
         while (waitingBytes > MOST_BYTES) waitingBytes -= waiting.remove().bytes;
@@ -61,7 +71,7 @@ final class FactArrivals {
     @Nullable
     Batch next(long number, Tables tables, FactShelf shelf) {
         Batch atHand = takeWaiting(number, tables);
-        if (atHand != null) return atHand;
+        if (atHand != null || isStillToCome(number, tables)) return atHand;
         byte[] listed = tables.get(Table.PAYMENT_LOG, keyOf(number));
         if (listed == null) return null;
         var facts = new ArrayList<FactShelf.Shelved>();
@@ -71,6 +81,11 @@ final class FactArrivals {
             if (fact != null) facts.add(new FactShelf.Shelved(new Bytes(place), fact));
         }
         return new Batch(number, facts);
+    }
+
+    /// Spares each of the writer's steps a look into the store.
+    private synchronized boolean isStillToCome(long number, Tables tables) {
+        return number > lastNumber && tables.equals(lastOpening);
     }
 
     private synchronized @Nullable Batch takeWaiting(long number, Tables tables) {

@@ -1,6 +1,7 @@
 package meridian.gateway.record;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.table.TableChanges;
@@ -24,12 +25,10 @@ public record MirroredFacts(Mirror mirror) implements FactShelf {
         mirror.follow(Shelf.TEXTS, new ShelfFollower() {
             @Override
             public void take(List<MirrorRow> rows, Tables tables, TableChanges views) {
-                List<Shelved> facts = rows.stream()
-                        .map(row -> new Shelved(
-                                new Bytes(
-                                        new Writer(Place.BYTES).put(row.place()).finish()),
-                                row.bytes()))
-                        .toList();
+                var facts = new ArrayList<Shelved>(rows.size());
+                for (MirrorRow row : rows)
+                    facts.add(new Shelved(
+                            new Bytes(new Writer(Place.BYTES).put(row.place()).finish()), row.bytes()));
                 arrivals.take(facts, tables, views);
             }
 

@@ -24,12 +24,12 @@ import meridian.transport.io.BeatPool;
 import meridian.transport.loop.PoolLoop;
 
 /// Prints what the record costs for each row, and how long searches then take. Its arguments are a new folder, a number
-/// of payments, and `small` or `whole` for their XML. Of the payments 1% are rejected, and each ends 1,000 after it
-/// began.
+/// of payments, `small` or `whole` for their XML, and how many are on a page, which has a sync of its own. Of the
+/// payments 1% are rejected, and each ends two pages after it began.
 final class RecordCosts {
-    private static final int PAGE = 500;
     private static final int REPORTS = 5;
 
+    private final int pageRows;
     private final MirroredFacts facts;
     private final FactArrivals arrivals = new FactArrivals();
     private final PaymentLog log;
@@ -38,7 +38,8 @@ final class RecordCosts {
     private long noteNanos;
     private long rowNanos;
 
-    private RecordCosts(TableFolder store) {
+    private RecordCosts(TableFolder store, int pageRows) {
+        this.pageRows = pageRows;
         var disk = new Spool.Disk() {
             @Override
             public long name() {
@@ -68,10 +69,11 @@ final class RecordCosts {
     public static void main(String[] arguments) throws IOException {
         Path folder = Path.of(arguments[0]);
         int payments = Integer.parseInt(arguments[1]);
-        int pagesOfAReport = payments / PAGE / REPORTS;
-        double count = 1000.0 * pagesOfAReport * PAGE;
+        int pageRows = Integer.parseInt(arguments[3]);
+        int pagesOfAReport = payments / pageRows / REPORTS;
+        double count = 1000.0 * pagesOfAReport * pageRows;
         try (var store = new TableFolder(folder)) {
-            var costs = new RecordCosts(store);
+            var costs = new RecordCosts(store, pageRows);
             System.out.println("rows,note_us,row_us,mirror_and_merges_us,bytes");
             for (int report = 0; report < REPORTS; report++) {
                 costs.noteNanos = costs.rowNanos = 0;
@@ -80,7 +82,7 @@ final class RecordCosts {
                     costs.page(report * pagesOfAReport + page, arguments[2].equals("whole"));
                 store.open().save();
                 otherNanos = processNanos() - threadNanos() - otherNanos;
-                long rows = (report + 1L) * pagesOfAReport * PAGE;
+                long rows = (report + 1L) * pagesOfAReport * pageRows;
                 System.out.printf(
                         "%d,%.1f,%.1f,%.1f,%d%n",
                         rows,
@@ -120,7 +122,8 @@ final class RecordCosts {
                             .type(Kind.PAYMENT)
                             .code("AC04"));
             costs.time("PDNG", payments, (query, _) -> query.status(RowStatus.PENDING));
-            costs.time("time alone", payments, (query, sought) -> query.until(endMs - sought.number() / PAGE * 17L));
+            costs.time(
+                    "time alone", payments, (query, sought) -> query.until(endMs - sought.number() / pageRows * 17L));
         }
     }
 
@@ -136,7 +139,7 @@ final class RecordCosts {
             else entries.add(ended.credit(page, entries.size(), nowMs));
         }
         long startNanos = threadNanos();
-        for (int i = 0; i < PAGE; i++) offers.get(i).handOut(log, texts.get(i));
+        for (int i = 0; i < pageRows; i++) offers.get(i).handOut(log, texts.get(i));
         facts.flush().join();
         long notedNanos = threadNanos();
         for (FactArrivals.Batch batch;
@@ -169,8 +172,8 @@ final class RecordCosts {
                 name, rows / millis.length, first, millis[millis.length / 2], millis[millis.length - 1]);
     }
 
-    private static List<SampleOffer> samples(int page) {
-        return IntStream.range(page * PAGE, (page + 1) * PAGE)
+    private List<SampleOffer> samples(int page) {
+        return IntStream.range(page * pageRows, (page + 1) * pageRows)
                 .mapToObj(SampleOffer::numbered)
                 .toList();
     }

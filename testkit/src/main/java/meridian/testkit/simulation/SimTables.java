@@ -1,9 +1,7 @@
 package meridian.testkit.simulation;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -44,13 +42,6 @@ final class SimTables implements Tables {
         if (failsKept && table.equals(Table.KEPT)) throw failure();
         if (table.equals(Table.CREDITS)) creditLookUps++;
         return rowsOf(table).get(key);
-    }
-
-    @Override
-    public List<byte @Nullable []> getAll(Table table, List<byte[]> keys) {
-        var rows = new ArrayList<byte @Nullable []>(keys.size());
-        for (byte[] key : keys) rows.add(get(table, key));
-        return rows;
     }
 
     @Override
