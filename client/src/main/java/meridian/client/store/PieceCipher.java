@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 record PieceCipher(@Nullable Hash secret) {
     static final PieceCipher NONE = new PieceCipher(null);
 
+    private static final int STEP_BYTES = 8 << 10;
+
     /// Turns a piece's bytes, in their order, from one form into the other.
     @FunctionalInterface
     interface Stream {
@@ -44,9 +46,15 @@ record PieceCipher(@Nullable Hash secret) {
             Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
             cipher.init(
                     Cipher.ENCRYPT_MODE, new SecretKeySpec(key.encoded(), "AES"), new IvParameterSpec(new byte[16]));
+            // A cipher that is to write over its input makes a new copy of all that input.
+            var step = new byte[STEP_BYTES];
             return (bytes, offset, length) -> {
                 try {
-                    cipher.update(bytes, offset, length, bytes, offset);
+                    for (int at = offset; at < offset + length; at += STEP_BYTES) {
+                        int count = Math.min(STEP_BYTES, offset + length - at);
+                        System.arraycopy(bytes, at, step, 0, count);
+                        cipher.update(step, 0, count, bytes, at);
+                    }
                 } catch (ShortBufferException e) {
                     throw new IllegalStateException("a counter's cipher keeps the length", e);
                 }

@@ -1,7 +1,6 @@
 package meridian.gateway.iso;
 
 import java.util.List;
-import java.util.stream.Stream;
 import meridian.gateway.iso.Message.References;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
@@ -62,8 +61,8 @@ public record Gist(
     }
 
     private static void writeAgent(Writer out, Agent agent) {
-        Stream.of(agent.bic(), agent.system(), agent.memberId(), agent.otherScheme(), agent.otherId())
-                .forEach(out::text);
+        out.text(agent.bic()).text(agent.system()).text(agent.memberId());
+        out.text(agent.otherScheme()).text(agent.otherId());
     }
 
     private static String text(Reader in) {

@@ -326,7 +326,7 @@ public final class Mirror {
         }
         boolean mayMeetATwin = calls.mayBeAnswered();
         present.rolls().review(mayMeetATwin);
-        isWhole |= vault.hasLooked() && present.hasAll(mayMeetATwin);
+        if (!isWhole) isWhole = vault.hasLooked() && present.hasAll(mayMeetATwin);
         waits.review(present.logs(), present.twins(), present.syncedWrites(), mayMeetATwin);
     }
 

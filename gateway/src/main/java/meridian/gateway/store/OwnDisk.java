@@ -94,8 +94,10 @@ public final class OwnDisk implements Spool.Disk {
     }
 
     @Override
-    public long name() {
-        return names().own;
+    public synchronized long name() {
+        // It is told to twins all the time, and only what is alike can change.
+        Names known = names;
+        return known != null && known.own != OF_ANY_MACHINE && !holdsLedger() ? known.own : names().own;
     }
 
     @Override

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -34,6 +35,8 @@ public final class FolderStore implements ObjectStore {
     private static final Duration ABANDONED_AFTER = Duration.ofDays(1);
     /// One sync of a large file would hold up others on the same disk.
     private static final int SYNC_BYTES = 4 << 20;
+
+    private static final int STEP_BYTES = 64 << 10;
 
     private final Path root;
     private final boolean mustExist;
@@ -123,8 +126,14 @@ public final class FolderStore implements ObjectStore {
 
     private static long write(InputStream in, Path file) throws IOException {
         try (FileChannel out = FileChannel.open(file, CREATE_NEW, WRITE)) {
-            var source = Channels.newChannel(in);
-            while (out.transferFrom(source, out.size(), SYNC_BYTES) == SYNC_BYTES) out.force(false);
+            OutputStream sink = Channels.newOutputStream(out);
+            var step = new byte[STEP_BYTES];
+            long written = 0;
+            for (int count; (count = in.readNBytes(step, 0, STEP_BYTES)) > 0; ) {
+                sink.write(step, 0, count);
+                written += count;
+                if (written % SYNC_BYTES == 0) out.force(false);
+            }
             out.force(true);
             return out.size();
         }
