@@ -120,16 +120,14 @@ final class StoredLogs {
     /// The same in another form, whose bytes are what counts.
     List<Chunk> read(LogName log, int from, int bytes, UnaryOperator<Chunk> form) {
         var chunks = new ArrayList<Chunk>();
-        byte[] prefix = new Writer().i64(owner).put(log).toBytes();
-        int[] left = {bytes};
-        tables.scan(Table.MIRROR, keyOf(owner, log, from), (key, packed) -> {
-            if (!Tables.beginsWith(key, prefix)) return false;
-            Chunk chunk = form.apply(new Chunk(numberIn(key), packed));
-            left[0] -= chunk.packed().length + 2 * Integer.BYTES;
-            if (left[0] < 0 && !chunks.isEmpty()) return false;
+        int left = bytes;
+        for (Chunk stored; chunks.size() < TwinWord.MOST_IN_ONE && (stored = firstFrom(log, from)) != null; ) {
+            Chunk chunk = form.apply(stored);
+            left -= chunk.packed().length + 2 * Integer.BYTES;
+            if (left < 0 && !chunks.isEmpty()) break;
             chunks.add(chunk);
-            return chunks.size() < TwinWord.MOST_IN_ONE;
-        });
+            from = chunk.number() + 1;
+        }
         return chunks;
     }
 
@@ -179,6 +177,17 @@ final class StoredLogs {
         var rows = new ArrayList<MirrorRow>();
         for (Chunk chunk : chunks) rows.addAll(Chunk.placed(log, chunk.number(), chunk.rows()));
         return rows;
+    }
+
+    /// A scan costs a look into every file, and is needed only to pass a gap.
+    private @Nullable Chunk firstFrom(LogName log, int from) {
+        if (from > headOf(log).last()) return null;
+        Chunk next = chunkAt(tables, owner, log, from);
+        if (next != null) return next;
+        byte[] key = keyFrom(keyOf(owner, log, from));
+        boolean isOfLog = key != null
+                && Tables.beginsWith(key, new Writer().i64(owner).put(log).toBytes());
+        return key != null && isOfLog ? chunkAt(tables, owner, log, numberIn(key)) : null;
     }
 
     private byte @Nullable [] keyFrom(byte[] least) {

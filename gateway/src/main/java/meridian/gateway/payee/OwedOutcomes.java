@@ -3,9 +3,11 @@ package meridian.gateway.payee;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import meridian.client.Lineage;
 import meridian.gateway.inbox.Delivery;
 import meridian.gateway.inbox.Tray;
@@ -74,6 +76,9 @@ final class OwedOutcomes {
     private Place unread = new Place(1, 0);
     private Spool.@Nullable Mark mark;
     private CompletableFuture<Boolean> saving = CompletableFuture.completedFuture(true);
+    /// What is left of the last page that was read again. No room is charged for it, so it goes at the next tick.
+    private @Nullable CreditPage untold;
+
     private boolean hasStarted;
     private int ticksToSave;
     private int held;
@@ -100,6 +105,7 @@ final class OwedOutcomes {
         if (firstOwed.isBefore(unread)) gaps.add(new Gap(firstOwed, unread));
         refill();
         loop.every(TICK, () -> {
+            untold = null;
             refill();
             if (--ticksToSave <= 0 && saving.isDone()) {
                 var _ = saveMark();
@@ -187,29 +193,37 @@ final class OwedOutcomes {
     private void refill() {
         if (isReading || gaps.isEmpty() || held > MOST_HELD / 2 || retold >= MOST_RETOLD || room.isFull()) return;
         isReading = true;
-        credits.creditsFrom(
-                gaps.getFirst().from.height,
-                page -> loop.post(() -> {
-                    isReading = false;
-                    if (page == null) return;
-                    retell(page);
-                    refill();
-                }));
+        Consumer<@Nullable CreditPage> then = page -> loop.post(() -> {
+            isReading = false;
+            if (page == null) return;
+            untold = retell(page);
+            refill();
+        });
+        if (untold != null) then.accept(untold);
+        else credits.creditsFrom(gaps.getFirst().from.height, then);
     }
 
-    private void retell(CreditPage page) {
-        Gap gap = gaps.removeFirst();
-        var rest = new Place(page.seen().height() + 1, 0);
-        for (Fate credit : page.credits()) {
+    /// Tells of the credits in all the gaps that a page reaches. Returns the rest of it, if there is no room for that.
+    private @Nullable CreditPage retell(CreditPage page) {
+        List<Fate> all = page.credits();
+        for (int at = 0; at < all.size(); at++) {
+            Fate credit = all.get(at);
             Place place = Place.of(credit);
-            if (place.isBefore(gap.from)) continue;
-            if (isFull() || !place.isBefore(gap.until)) {
-                rest = place;
-                break;
-            }
+            closeGapsBefore(place);
+            if (gaps.isEmpty()) return null;
+            if (place.isBefore(gaps.getFirst().from)) continue;
+            if (isFull()) return new CreditPage(all.subList(at, all.size()), page.seen());
             if (isOwed(credit)) hold(Delivery.Ended.of(credit), true);
         }
-        if (rest.isBefore(gap.until)) gaps.addFirst(rest.isBefore(gap.from) ? gap : new Gap(rest, gap.until));
+        closeGapsBefore(new Place(page.seen().height() + 1, 0));
+        return null;
+    }
+
+    private void closeGapsBefore(Place end) {
+        while (!gaps.isEmpty() && gaps.getFirst().from.isBefore(end)) {
+            Gap gap = gaps.removeFirst();
+            if (end.isBefore(gap.until)) gaps.addFirst(new Gap(end, gap.until));
+        }
     }
 
     private static Place earlier(Place one, Place other) {

@@ -10,9 +10,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import meridian.client.Lineage;
 import meridian.gateway.inbox.Delivery;
 import meridian.gateway.inbox.Tray;
@@ -61,8 +63,11 @@ class LongHistoryTest {
         }
     };
     private final Tray tray = new Tray(loop, 1);
-    private final OwedOutcomes outcomes = new OwedOutcomes(
-            new Lineage(List.of()), loop, tray, history(), Budget.unbounded().newShare());
+    private final Budget heap = new Budget(1L << 40);
+    private final OwedOutcomes outcomes =
+            new OwedOutcomes(new Lineage(List.of()), loop, tray, history(), heap.newShare());
+    private int heightsOfAPage = 1;
+    private int pagesRead;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -96,9 +101,37 @@ class LongHistoryTest {
                 takeAll().stream().distinct().count());
     }
 
-    private List<Fate> takeAll() {
+    @Test
+    void aFullHeapDoesNotHaveAPageLookedUpAgainForEachFewOfItsCredits() {
+        heap.newShare().newClaim().resize(heap.totalBytes() / 2);
+        heightsOfAPage = 50;
+        outcomes.start(1, new Spool.Mark(1, 0, 0));
         var told = new ArrayList<Fate>();
+        var all = new ArrayList<Fate>();
         long ack = 0;
+        // The system takes a few at each height, and new ones take their room. So there are many gaps.
+        for (int height = 1; height <= heightsOfAPage; height++) {
+            all.addAll(creditsAt(height));
+            creditsAt(height).forEach(credit -> outcomes.add(Delivery.Ended.of(credit)));
+            outcomes.readThrough(height);
+            Tray.Page page = tray.poll(ack, 10, Duration.ZERO).resultNow();
+            page.messages().forEach(message -> told.add(((Delivery.Ended) message).fate()));
+            ack = page.ack();
+        }
+
+        told.addAll(takeAll(ack));
+
+        assertEquals(all.size(), told.size());
+        assertEquals(Set.copyOf(all), Set.copyOf(told));
+        assertEquals(1, pagesRead);
+    }
+
+    private List<Fate> takeAll() {
+        return takeAll(0);
+    }
+
+    private List<Fate> takeAll(long ack) {
+        var told = new ArrayList<Fate>();
         for (int emptyPages = 0; emptyPages < 2; ) {
             var polled = tray.poll(ack, 500, Duration.ZERO);
             runTasks();
@@ -115,14 +148,20 @@ class LongHistoryTest {
         for (Runnable task; (task = tasks.poll()) != null; ) task.run();
     }
 
-    /// It answers only [CreditIndex#creditsFrom], with one height a page.
+    /// It answers only [CreditIndex#creditsFrom].
     @SuppressWarnings("unchecked")
-    private static CreditIndex history() {
+    private CreditIndex history() {
         return (CreditIndex) Proxy.newProxyInstance(
                 CreditIndex.class.getClassLoader(), new Class<?>[] {CreditIndex.class}, (_, _, arguments) -> {
                     long height = (Long) arguments[0];
+                    long through = height + heightsOfAPage - 1;
+                    List<Fate> credits = LongStream.rangeClosed(height, through)
+                            .mapToObj(LongHistoryTest::creditsAt)
+                            .flatMap(List::stream)
+                            .toList();
+                    pagesRead++;
                     ((Consumer<CreditPage>) arguments[1])
-                            .accept(new CreditPage(creditsAt(height), new Seen(height, 0, 0, true)));
+                            .accept(new CreditPage(credits, new Seen(through, 0, 0, true)));
                     return height;
                 });
     }
