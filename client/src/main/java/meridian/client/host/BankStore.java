@@ -18,7 +18,7 @@ import meridian.client.store.Snapshots;
 import meridian.client.table.TableFolder;
 import meridian.client.view.FeedReader;
 import meridian.protocol.crypto.Hash;
-import meridian.transport.io.BeatPool;
+import meridian.transport.loop.Crew;
 import meridian.transport.loop.PoolLoop;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
@@ -35,7 +35,7 @@ public final class BankStore {
     private final Path data;
     private final String whose;
     /// It may wait for the disk.
-    private final PoolLoop loop = new PoolLoop(BeatPool.OF_PROCESS);
+    private final PoolLoop loop = new PoolLoop(Crew.OF_PROCESS);
 
     private final TableFolder tables;
     private final FeedReader reader;

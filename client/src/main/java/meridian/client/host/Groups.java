@@ -38,7 +38,7 @@ final class Groups implements AutoCloseable {
     /// since it costs them a packet for each bank. See `journal/benchmark.md`.
     private final boolean hasOwnConnections = Boolean.getBoolean("meridian.ownConnections");
 
-    private final NetworkThreads threads = NetworkThreads.ofGateways();
+    private final NetworkThreads threads = new NetworkThreads();
     private final SharedThreads urgent =
             new SharedThreads("gateways", Runtime.getRuntime().availableProcessors());
     private final List<Group> groups = new ArrayList<>();

@@ -34,7 +34,6 @@ import meridian.protocol.json.Json;
 import meridian.server.http.HttpError;
 import meridian.server.http.RepeatedRefusal;
 import meridian.server.http.Response;
-import meridian.transport.io.BeatPool;
 import meridian.transport.io.CoarseTimeouts;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -64,7 +63,6 @@ final class MessageRoutes {
     }
 
     private static CompletionStage<Response> send(Call call) {
-        BeatPool.OF_PROCESS.noteCall();
         if (call.request().isOverloaded()) {
             OpenBodies open = call.tenant().openBodies();
             if (isNewWork(call.request().body(), open))
@@ -91,7 +89,6 @@ final class MessageRoutes {
 
     /// For a call that its connection may refuse by itself. Left uncounted, an overload would end the beat.
     private static boolean isNewCall(byte[] body, OpenBodies open) {
-        BeatPool.OF_PROCESS.noteCall();
         return isNewWork(body, open);
     }
 

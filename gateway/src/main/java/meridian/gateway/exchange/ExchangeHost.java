@@ -48,7 +48,7 @@ import meridian.gateway.store.StoreKeeper;
 import meridian.gateway.store.StoredSpool;
 import meridian.gateway.tally.MessageTally;
 import meridian.protocol.port.Loop;
-import meridian.transport.io.BeatPool;
+import meridian.transport.loop.Crew;
 import meridian.transport.loop.PoolLoop;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +61,7 @@ public final class ExchangeHost implements AutoCloseable {
     /// Between two looks at whether a bank that uses no messages here has signed off.
     private static final Duration UNLISTENING = Duration.ofSeconds(5);
 
-    private static final List<Loop> SHARDS = Stream.<Loop>generate(() -> new PoolLoop(BeatPool.OF_PROCESS))
+    private static final List<Loop> SHARDS = Stream.<Loop>generate(() -> new PoolLoop(Crew.OF_PROCESS))
             .limit(Math.min(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), 4))
             .toList();
 
@@ -77,9 +77,9 @@ public final class ExchangeHost implements AutoCloseable {
     private final Lives lives;
     private final PaymentRecord record;
     private final long recordLifeMs;
-    private final PoolLoop mirrorLoop = new PoolLoop(BeatPool.OF_PROCESS);
+    private final PoolLoop mirrorLoop = new PoolLoop(Crew.OF_PROCESS);
     private final Mirror mirror;
-    private final PoolLoop queueLoop = new PoolLoop(BeatPool.OF_PROCESS);
+    private final PoolLoop queueLoop = new PoolLoop(Crew.OF_PROCESS);
     private final QueueStore queued;
     private @Nullable BankPayer unasked;
 
@@ -102,7 +102,7 @@ public final class ExchangeHost implements AutoCloseable {
         record = new PaymentRecord(new PaymentRecord.Ground(
                 gateway,
                 reader,
-                new PoolLoop(BeatPool.OF_PROCESS),
+                new PoolLoop(Crew.OF_PROCESS),
                 new MirroredFacts(mirror),
                 PaymentRecord.placeOf(hosted.dataFolder()),
                 settings.recordDays(),
@@ -248,7 +248,7 @@ public final class ExchangeHost implements AutoCloseable {
         @Override
         public synchronized Loop thread() {
             if (hub == null) {
-                hub = new PoolLoop(BeatPool.OF_PROCESS);
+                hub = new PoolLoop(Crew.OF_PROCESS);
                 signOffs.follow(hub);
             }
             return hub;

@@ -5,10 +5,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import meridian.protocol.port.Loop;
 
-/// Holds what a busy process has to write to the ledger until a tick of the wall clock, which is the same for all
-/// banks.
-/// Each then signs one batch, and they share a few blocks. Every node and gateway pays for each batch and each block,
-/// however little is in it: see `journal/beat.md`. It belongs to one loop.
+/// Holds what a process that is short of CPU has to write to the ledger until a tick of the wall clock, which is the
+/// same for all banks. Each then signs one batch, and they share a few blocks. Every node and gateway pays for each
+/// batch and each block, however little is in it: see `journal/hand-overs.md`. It belongs to one loop.
 public final class Convoy<T> {
     /// So many of the loop's ticks are a multiple of that on which batches are signed.
     private static final int TICKS = 4;
@@ -23,7 +22,7 @@ public final class Convoy<T> {
         this.send = send;
     }
 
-    /// False if the process is not busy, and the caller is to send it at once.
+    /// False if the process gathers no work, and the caller is to send it at once.
     public boolean holds(T write) {
         if (held.isEmpty()) {
             long tickNanos = loop.busyTickNanos();

@@ -32,7 +32,7 @@ import meridian.client.table.TableFolder;
 import meridian.gateway.iso.SaltKeys;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.wire.Reader;
-import meridian.transport.io.BeatPool;
+import meridian.transport.loop.Crew;
 import meridian.transport.loop.PoolLoop;
 import meridian.transport.process.FolderStore;
 import org.jspecify.annotations.Nullable;
@@ -237,7 +237,7 @@ class MirrorTest {
     }
 
     private final class Twin {
-        final PoolLoop loop = new PoolLoop(BeatPool.OF_PROCESS);
+        final PoolLoop loop = new PoolLoop(Crew.OF_PROCESS);
         final TableFolder tables;
         final Mirror mirror;
         volatile @Nullable Twin other;

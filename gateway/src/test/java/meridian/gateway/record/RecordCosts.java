@@ -20,7 +20,7 @@ import meridian.gateway.mirror.ChunkVault;
 import meridian.gateway.mirror.Mirror;
 import meridian.gateway.store.Spool;
 import meridian.protocol.proof.FeedEntry;
-import meridian.transport.io.BeatPool;
+import meridian.transport.loop.Crew;
 import meridian.transport.loop.PoolLoop;
 
 /// Prints what the record costs for each row, and how long searches then take. Its arguments are a new folder, a number
@@ -52,7 +52,7 @@ final class RecordCosts {
             }
         };
         var mirror = new Mirror(new Mirror.Footing(
-                new PoolLoop(BeatPool.OF_PROCESS),
+                new PoolLoop(Crew.OF_PROCESS),
                 store,
                 () -> true,
                 1,

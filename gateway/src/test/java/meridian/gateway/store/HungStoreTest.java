@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import meridian.client.UnavailableException;
 import meridian.client.table.TableFolder;
 import meridian.client.table.Tables;
-import meridian.transport.io.BeatPool;
+import meridian.transport.loop.Crew;
 import meridian.transport.loop.PoolLoop;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +40,6 @@ class HungStoreTest {
     private static Spool spoolOf(Tables.Source store) {
         var idle = (StoreUpkeep) Proxy.newProxyInstance(
                 StoreUpkeep.class.getClassLoader(), new Class<?>[] {StoreUpkeep.class}, (_, _, _) -> null);
-        return new StoredSpool(new PoolLoop(BeatPool.OF_PROCESS), store, 1, idle);
+        return new StoredSpool(new PoolLoop(Crew.OF_PROCESS), store, 1, idle);
     }
 }

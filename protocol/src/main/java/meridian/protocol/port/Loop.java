@@ -31,8 +31,8 @@ public interface Loop {
         return nanoTime();
     }
 
-    /// While its process is busy, work should gather until a [tick][#untilTick] of this length, or of a multiple. It is
-    /// zero otherwise.
+    /// While its process is busy and its host is short of CPU, work should gather until a [tick][#untilTick] of this
+    /// length, or of a multiple. It is zero otherwise.
     default long busyTickNanos() {
         return 0;
     }

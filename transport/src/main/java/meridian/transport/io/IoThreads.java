@@ -8,7 +8,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -19,7 +18,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -46,27 +44,12 @@ public final class IoThreads implements AutoCloseable {
         acceptor = threads(name + "-accept", 1, handlers());
     }
 
-    /// For a gateway. They leave their work to the process's [BeatPool] while that is on the beat.
-    public static IoThreads pooled(String name, int count) {
-        return new IoThreads(name, pooledThreads(name, count, handlers()));
-    }
-
-    /// The same, for a server whose requests return to their thread several times. Each thread turns to its tasks after
-    /// every
+    /// For a server whose requests return to their thread several times. Each thread turns to its tasks after every
     /// few sockets, so it finishes what it has begun, and the rest wait unread in the order of their arrival. If
     /// it began all that are ready, then short of CPU it would finish none in time. See
     /// `journal/bugs/long-wait-in-an-upgrade.md`.
     public static IoThreads finishingFirst(String name, int count) {
-        return new IoThreads(name, pooledThreads(name, count, handlers(SOCKETS_IN_A_SHORT_ROUND)));
-    }
-
-    private static EventLoopGroup pooledThreads(String name, int count, IoHandlerFactory handlers) {
-        return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name, true), handlers) {
-            @Override
-            protected IoEventLoop newChild(Executor thread, IoHandlerFactory factory, Object... unused) {
-                return new PoolEventLoop(this, thread, factory, BeatPool.OF_PROCESS);
-            }
-        };
+        return new IoThreads(name, threads(name, count, handlers(SOCKETS_IN_A_SHORT_ROUND)));
     }
 
     private static EventLoopGroup threads(String name, int count, IoHandlerFactory handlers) {

@@ -1,5 +1,6 @@
 package meridian.transport.io;
 
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
@@ -8,12 +9,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /// A socket thread that also takes turns at work which may hang. The thread lets go of the sockets for each turn, and
 /// if it does not come back in time, another thread takes them over. See `journal/hosting-banks.md`.
 ///
 /// To Netty a turn is foreign code on a foreign thread, so nothing that it does can race with the relief.
-public final class RelievedEventLoop extends PoolEventLoop {
+public final class RelievedEventLoop extends SingleThreadIoEventLoop {
     /// After this long at tasks, or at turns, the sockets are read again.
     private static final long ROUND_NANOS = 500_000;
 
@@ -29,28 +31,22 @@ public final class RelievedEventLoop extends PoolEventLoop {
     /// Odd during a turn. Whoever makes it even again has the sockets.
     private final AtomicLong steps = new AtomicLong();
 
+    /// The thread that has the sockets just now.
+    private volatile @Nullable Thread holder;
+
     // Confined to the thread that watches.
     private long watchedSteps;
 
     /// @param threads starts each task at once
-    public RelievedEventLoop(String name, Executor threads, BeatPool pool) {
-        super(null, new ThreadPerTaskExecutor(new DefaultThreadFactory(name, true)), IoThreads.handlers(), pool);
+    public RelievedEventLoop(String name, Executor threads) {
+        super(null, new ThreadPerTaskExecutor(new DefaultThreadFactory(name, true)), IoThreads.handlers());
         this.threads = threads;
     }
 
     /// Runs after the sockets have next been read. Any thread may call it.
     public void takeTurn(Runnable turn) {
-        if (isWithPool()) {
-            pool.execute(turn);
-        } else {
-            turns.add(turn);
-            wakeup(inEventLoop());
-        }
-    }
-
-    /// Runs a turn that may last long: on another thread at once, unless the pool has the sockets.
-    public void takeLongTurn(Runnable turn) {
-        (isWithPool() ? pool : threads).execute(turn);
+        turns.add(turn);
+        wakeup(inEventLoop());
     }
 
     /// Runs a task that cannot hang, once no turn is waiting or it has waited long. Any thread may call it.
@@ -67,9 +63,8 @@ public final class RelievedEventLoop extends PoolEventLoop {
     }
 
     @Override
-    void endRoundWithPool() {
-        for (Runnable turn; (turn = turns.poll()) != null; ) pool.execute(turn);
-        runUnhurried();
+    public boolean inEventLoop(Thread thread) {
+        return thread.equals(holder);
     }
 
     @Override

@@ -6,10 +6,8 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.protocol.port.Loop;
-import meridian.transport.io.BeatPool;
 
-/// A loop that has one of a [BeatPool]'s threads only while it has work. A task that hangs holds up only those behind
-/// it.
+/// A loop that has one of a [Crew]'s threads only while it has work. A task that hangs holds up only those behind it.
 /// One that throws is reported as any thread's uncaught exception is, and the loop goes on.
 ///
 /// A timer that falls due joins the back of the mailbox, as in a [ThreadLoop].
@@ -17,10 +15,10 @@ public final class PoolLoop implements Loop {
     private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isTurnPlanned = new AtomicBoolean();
     private final Runnable turn = this::turn;
-    private final BeatPool pool;
+    private final Crew pool;
     private volatile boolean isStopped;
 
-    public PoolLoop(BeatPool pool) {
+    public PoolLoop(Crew pool) {
         this.pool = pool;
     }
 

@@ -82,6 +82,11 @@ public final class SocketLoop implements RunningLoop {
         });
     }
 
+    @Override
+    public long busyTickNanos() {
+        return Crew.OF_PROCESS.tickNanos();
+    }
+
     /// The periodic tasks of both then share a wake-up, and what they send shares a packet.
     public void keepInStepWith(SocketLoop other) {
         beatNanos = other.beatNanos;

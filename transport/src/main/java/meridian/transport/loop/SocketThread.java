@@ -8,7 +8,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import meridian.transport.io.BeatPool;
 import meridian.transport.io.IoThreads;
 import meridian.transport.io.RelievedEventLoop;
 
@@ -40,7 +39,7 @@ public final class SocketThread implements AutoCloseable {
     /// One of the [SharedThreads].
     SocketThread(String name, Runnable onceShared) {
         spares = SpareThreads.named(name);
-        thread = new RelievedEventLoop(name, spares, BeatPool.OF_PROCESS);
+        thread = new RelievedEventLoop(name, spares);
         thread.execute(() -> {}); // Netty starts it at its first task, and a turn is none.
         closing = () -> eventLoop().shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
         this.onceShared = onceShared;
@@ -84,8 +83,7 @@ public final class SocketThread implements AutoCloseable {
 
     void runAway(Runnable turn) {
         try {
-            if (thread instanceof RelievedEventLoop relieved) relieved.takeLongTurn(turn);
-            else spares.execute(turn);
+            spares.execute(turn);
         } catch (RejectedExecutionException _) {
             // It is closed, and so is the loop.
         }

@@ -2,7 +2,6 @@ package meridian.transport.network;
 
 import io.netty.channel.EventLoop;
 import java.util.List;
-import java.util.function.BiFunction;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.Lane;
 import meridian.transport.io.IoThreads;
@@ -38,17 +37,12 @@ public final class NetworkThreads implements AutoCloseable {
 
     /// @param width the number of threads for questions, and for watchers. Data and results each get twice as many
     public NetworkThreads(int width) {
-        this(width, IoThreads::new);
-    }
-
-    /// @param forMessages makes the threads of the lanes that letters and the feed take
-    private NetworkThreads(int width, BiFunction<String, Integer, IoThreads> forMessages) {
         votes = new SocketThread("io-votes");
         gateways = new SocketThread("io-gateways");
         results = new IoThreads("io-results", 2 * width);
         data = new IoThreads("io-data", 2 * width);
-        bulk = forMessages.apply("io-bulk", 1);
-        queries = forMessages.apply("io-queries", width);
+        bulk = new IoThreads("io-bulk", 1);
+        queries = new IoThreads("io-queries", width);
         watchers = new IoThreads("io-watchers", width);
         lobby = new IoThreads("io-lobby", 2 * width);
         urgent = null;
@@ -75,11 +69,6 @@ public final class NetworkThreads implements AutoCloseable {
         this.onUrgent = onUrgent;
         this.onBulk = onBulk;
         this.asking = asking;
-    }
-
-    /// Sized to this machine, and [pooled][IoThreads#pooled].
-    public static NetworkThreads ofGateways() {
-        return new NetworkThreads(usualWidth(), IoThreads::pooled);
     }
 
     private static int usualWidth() {

@@ -435,13 +435,13 @@ public final class Outbox {
     }
 
     /// On crowded connections even an idle gateway signs on a tick, or each small bank's transfer would be a packet
-    /// to every member.
+    /// to every member. So does one that gathers work, so that what its shards have held shares one batch.
     private void awaitNeighbours() {
         boolean wasIdle = !flushPlanned && !hasJustRested && !signing;
         hasJustRested = false;
         if (wasIdle
                 && queued.size() == 1
-                && environment.network().isCrowded()
+                && (environment.network().isCrowded() || loop.gathersWork())
                 && nextSigningNanos - loop.nanoTime() <= 0)
             nextSigningNanos = loop.nanoTime() + pace.untilIdleTick(settings.batchTick(), loop.wallNanos());
     }
