@@ -10,8 +10,8 @@ import meridian.transport.loop.SocketLoop;
 import meridian.transport.loop.SocketThread;
 import meridian.transport.network.NetworkThreads;
 
-/// Puts a process's gateways in groups. Those of a group share the connections that payments take, so a node gets one
-/// packet from several and sends them one. Their loops run on the thread of those connections. Thread-safe.
+/// Puts a process's gateways in groups. Those of a group share their connections, so a node gets one packet from
+/// several and sends them one. Their loops run on the thread of the connections that payments take. Thread-safe.
 final class Groups implements AutoCloseable {
     /// With more busy gateways, the first to sign would wait too long for the last.
     private static final int FEW = 8;
@@ -26,8 +26,7 @@ final class Groups implements AutoCloseable {
         }
     }
 
-    /// @param laterLanes for those that join once it has a few, who share the connections for questions too
-    private record Group(SocketThread thread, NetworkThreads lanes, NetworkThreads laterLanes, List<SocketLoop> loops) {
+    private record Group(SocketThread thread, NetworkThreads lanes, List<SocketLoop> loops) {
         int size() {
             loops.removeIf(SocketLoop::hasEnded);
             return loops.size();
@@ -46,8 +45,7 @@ final class Groups implements AutoCloseable {
     /// The place is free again once its loop has ended.
     synchronized Place join(String name, Consumer<Throwable> onFailure) {
         Group group = groupWithRoom();
-        NetworkThreads lanes = group.size() < FEW ? group.lanes : group.laterLanes;
-        if (hasOwnConnections) lanes = threads.withUrgentLanesOn(group.thread).sharingQuestions();
+        NetworkThreads lanes = hasOwnConnections ? lanesOn(group.thread) : group.lanes;
         group.loops.add(group.thread.newLoop(name, onFailure));
         group.loops.getLast().keepInStepWith(group.loops.getFirst());
         return new Place(group.loops.getLast(), lanes, group.loops);
@@ -65,9 +63,12 @@ final class Groups implements AutoCloseable {
 
     private Group addGroup() {
         SocketThread thread = urgent.next();
-        NetworkThreads lanes = threads.withUrgentLanesOn(thread);
-        groups.add(new Group(thread, lanes, lanes.sharingQuestions(), new CopyOnWriteArrayList<>()));
+        groups.add(new Group(thread, lanesOn(thread), new CopyOnWriteArrayList<>()));
         return groups.getLast();
+    }
+
+    private NetworkThreads lanesOn(SocketThread thread) {
+        return threads.withUrgentLanesOn(thread).sharingQuestions();
     }
 
     @Override
