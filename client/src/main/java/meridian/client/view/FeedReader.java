@@ -36,6 +36,10 @@ public final class FeedReader {
     /// Between two questions for views that tell callers, while nobody has had or expected news for [#ALERT_NANOS].
     private static final long QUIET_PACE_NANOS = 500_000_000;
 
+    /// The same at a spare, whose writer tells the same entries sooner. Before version 5 of the rules each acceptance
+    /// waits for a page, so a spare is then as quick as a writer.
+    private static final long SPARE_PACE_NANOS = 100_000_000;
+
     private static final long ALERT_NANOS = Duration.ofMinutes(1).toNanos();
 
     /// The most that is read again after a crash. A small bank would take days to fill a write buffer.
@@ -83,6 +87,13 @@ public final class FeedReader {
         for (Lane lane : lanes) {
             if (lane.isResting && lane.tellsCallers()) lane.askAfter(0);
         }
+    }
+
+    private long leastTellingPaceNanos() {
+        if (isQuiet()) return QUIET_PACE_NANOS;
+        GatewayState state = gateway.status().state();
+        boolean isSpare = state == GatewayState.SPARE || state == GatewayState.SUPERSEDED;
+        return isSpare && gateway.agents().fifth() != null ? SPARE_PACE_NANOS : loop.busyTickNanos();
     }
 
     private boolean isQuiet() {
@@ -239,9 +250,8 @@ public final class FeedReader {
 
         private long paceNanos() {
             if (next <= hurriedUntil) return HURRIED_PACE_NANOS;
-            return view.tellsCallers() && isQuiet()
-                    ? QUIET_PACE_NANOS
-                    : view.pace().toNanos();
+            long ownNanos = view.pace().toNanos();
+            return view.tellsCallers() ? Math.max(ownNanos, leastTellingPaceNanos()) : ownNanos;
         }
     }
 

@@ -70,6 +70,7 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
     /// credits look like a payer's cheat.
     private final List<OfferTask.Judged> redirected = new ArrayList<>();
 
+    private final PageShares pageShares;
     private final Listings listings;
     private final OfferRooms rooms;
     private final OwedOutcomes outcomes;
@@ -108,6 +109,8 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
         workers = shards.loops().stream()
                 .map(each -> new OfferShard(gateway, each, credits, translator, hub, presence).shard())
                 .toList();
+        pageShares = new PageShares(
+                workers.size(), shards::indexOf, (i, page) -> workers.get(i).send(page), loop::nanoTime);
         tasks = workers.stream().<List<OfferTask>>map(_ -> new ArrayList<>()).toList();
         listings = new Listings(heap);
         rooms = new OfferRooms(gateway, heap);
@@ -124,11 +127,7 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
     /// Call it on the store's thread, so that each shard has pages and the store's answers in one order.
     void shareOut(CreditPage page) {
         hub.send(new PayeeEvent.Page(page));
-        List<List<Fate>> shares =
-                workers.stream().<List<Fate>>map(_ -> new ArrayList<>()).toList();
-        for (Fate credit : page.credits())
-            shares.get(shards.indexOf(credit.id())).add(credit);
-        for (int i = 0; i < workers.size(); i++) workers.get(i).send(new OfferTask.Page(shares.get(i), page.seen()));
+        pageShares.send(page);
     }
 
     Listings listings() {

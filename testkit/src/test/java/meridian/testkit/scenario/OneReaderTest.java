@@ -27,6 +27,7 @@ import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.FeedEntry;
 import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.SimGateway;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -121,12 +122,7 @@ class OneReaderTest {
 
     @Test
     void aBankWithNoNewsForAMinuteAsksSeldomUntilItExpectsSome(@TempDir Path dir) {
-        var questions = new AtomicInteger();
-        consortium.network().watch(sent -> {
-            if (sent.isFrom(banks.payee)
-                    && sent.message() instanceof ClientMessage.Query query
-                    && query.question() instanceof Question.Feed) questions.incrementAndGet();
-        });
+        AtomicInteger questions = countFeedQuestionsOf(banks.payee);
         try (var store = new TableFolder(dir)) {
             var reader = new FeedReader(banks.payee.core(), banks.payee.loop("views"), store);
             var view = new Recording("quick", true);
@@ -144,6 +140,36 @@ class OneReaderTest {
             consortium.runFor(ofMillis(100));
             assertEquals(1, view.entries.size());
         }
+    }
+
+    @Test
+    void aSpareGetsEveryEntryWithTenQuestionsASecond(@TempDir Path dir) {
+        SimGateway spare = consortium.bank(1).addSpare();
+        consortium.runFor(ofSeconds(2));
+        AtomicInteger questions = countFeedQuestionsOf(spare);
+        try (var store = new TableFolder(dir)) {
+            var reader = new FeedReader(spare.core(), spare.loop("views"), store);
+            var view = new Recording("quick", true);
+            reader.loop().post(() -> reader.join(view).follow(1));
+            payFor(ofSeconds(1));
+            questions.set(0);
+
+            payFor(ofSeconds(2));
+
+            assertEquals(20, questions.get(), 1);
+            consortium.runFor(ofMillis(250));
+            assertEquals(paid, view.entries.size());
+        }
+    }
+
+    private AtomicInteger countFeedQuestionsOf(SimGateway gateway) {
+        var questions = new AtomicInteger();
+        consortium.network().watch(sent -> {
+            if (sent.isFrom(gateway)
+                    && sent.message() instanceof ClientMessage.Query query
+                    && query.question() instanceof Question.Feed) questions.incrementAndGet();
+        });
+        return questions;
     }
 
     private static long savedFilesIn(Path store) throws IOException {
