@@ -4,11 +4,13 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static meridian.testkit.scenario.Correspondents.offerOf;
 import static meridian.testkit.simulation.OfferTraffic.PAYEE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import meridian.gateway.iso.Pacs002;
+import meridian.gateway.iso.Verdict;
 import meridian.protocol.message.ClientMessage;
 import org.junit.jupiter.api.Test;
 
@@ -18,15 +20,15 @@ class GlanceTest {
     private final String xml = banks.systems.pacs008(offerOf(1), PAYEE, 1);
 
     @Test
-    void anotherTextUnderAnIdThatHasPaidIsAnsweredWithoutItsPayee() {
+    void aResendThatOnlyTheIndexKnowsIsAnsweredWithoutItsPayee() {
         banks.systems.judge(banks.payee, banks.offered(1, xml), "");
         banks.consortium.runFor(ofSeconds(2));
+        var spare = banks.consortium.bank(0).addSpare();
+        banks.consortium.runFor(ofSeconds(3));
         banks.payee.kill();
 
-        String other = banks.systems.pacs008(offerOf(1), PAYEE, 2);
-        Pacs002.Entry answer =
-                banks.await(then -> banks.systems.send(banks.payer, offerOf(1), other, ofMillis(500), then));
-        assertTrue(answer.verdict().isRejection(), answer.toString());
+        Pacs002.Entry answer = banks.await(then -> banks.systems.send(spare, offerOf(1), xml, ofMillis(500), then));
+        assertEquals(Verdict.PAID, answer.verdict());
     }
 
     @Test
