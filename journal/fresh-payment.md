@@ -24,6 +24,8 @@ The figures are shares of async-profiler's samples in one gateway process with 8
 
 The two rounds of looks made 2.7% of the garbage, and now make 1.2%. The calls of the gateway's loop fell from 3.2% of the CPU to 1.1%.
 
+A later run of the full drill had these changes, new threads and other parts' savings, and took 1.15 ms for a payment. There the names took 1.55%, the glance 0.8%, the rivals 0.5% and `protocol.wire` 3.6%. So these changes save about 3 to 4% of a gateway's CPU in all.
+
 The encoding was also timed alone, with a gateway's flags. These are the best of eight rounds, in each of three runs that took turns.
 
 | Work | Before, ns | After, ns | Bytes allocated |
@@ -41,12 +43,13 @@ The encoding was also timed alone, with a gateway's flags. These are the best of
 
 It differs from the trip in one way. It does not see a write that is still on its way to the loop. A copy that comes in that moment is offered, as it would have been a moment earlier, and the writer finds its rival. Payments that are not offered keep the trip.
 
-No scenario of copies failed when the glance was made to find nothing, since the writer finds whatever it misses. So `GlanceTest` now shows that it works.
+No scenario of copies failed when the glance was made to find nothing, since the writer finds whatever it misses. So `GlanceTest` was added, whose three tests all fail then.
 
 ## What was not done, and wrong guesses
 
-- **The guess was that a few wasteful steps made up this path.** Beyond the table, hardly any step of the two state machines takes over 0.3%. Most of them are a look-up in a map that has left the cache. So the aim of halving the path was missed by far.
+- **The guess was that a few wasteful steps made up this path.** Beyond the first table, hardly any step of the two state machines takes over 0.3%. Most of them are a look-up in a map that has left the cache. So the aim of halving the path was missed by far.
+- **Bare transfers were not timed as a whole.** They have no rivals or names, and share only the encoding.
 - **No name can be left out.** Each stands for a way in which a copy may differ, and a payment cannot know that it is no copy.
 - **Skipping the second round** for what the first has ruled out would need a log of all that was added between them. That round is what prevents a second payment, and it now takes 0.4%.
-- **A name and its ended form could share a block of the filter**, which would halve the waits for memory. That changes the saved filters, for 0.15% at most.
+- **A name and its ended form could share a block of the filter**, which would halve the waits for memory. That changes the saved filters, for an estimated 0.15%.
 - **Copying a short text by a loop of `charAt`** took 55 ns, `getBytes(UTF_8)` 16 to 25 ns, and a check followed by the JDK's copy of low bytes 24 to 37 ns. The last was chosen, since it allocates nothing.

@@ -21,7 +21,7 @@ And `/v1/pacs.008` asked a node for the chain's head before it signed anything, 
 | `Submitted` | The ledger's answer |
 | `Behind` | The end of its file's submissions |
 
-A usual payment goes through `Glancing`, `Asking` and `Submitted`. If the writer finds its acceptance [stale](window.md#the-gateways-half), it goes back through `Looking` to `Asking`. The caller's thread reads the XML and derives the ids. The shard sorts a turn's questions into *lots*, and makes one call for each.
+A usual payment goes through `Glancing`, `Asking` and `Submitted`. If the writer finds its acceptance [stale](window.md#the-gateways-half), it goes back through `Looking` to `Asking`. The caller's thread reads the XML and derives the ids. The shard sorts a turn's questions into *lots*, and makes one call for each. A new offer's glance [needs none](fresh-payment.md#the-glance-with-no-trip).
 
 ## Decisions
 
