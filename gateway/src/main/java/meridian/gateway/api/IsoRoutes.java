@@ -1,5 +1,6 @@
 package meridian.gateway.api;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,7 @@ import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Document;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.InstructionJson;
+import meridian.gateway.iso.Message;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
@@ -90,10 +92,9 @@ final class IsoRoutes {
             Document document,
             Supplier<Translator> translator,
             Function<List<Payment>, CompletionStage<Settled>> settling) {
-        int count = document.unhandled().size()
-                + document.messages().stream()
-                        .mapToInt(message -> message.transactions().size())
-                        .sum();
+        int count = document.unhandled().size();
+        for (Message message : document.messages())
+            count += message.transactions().size();
         charge(call, count);
         requireFourthRules(call);
         // A BIC can change, so the founding roster will not do for one.
@@ -109,7 +110,7 @@ final class IsoRoutes {
                 return report.apply(settled);
             });
         };
-        if (!wasProven || payments.stream().anyMatch(payment -> mayRestOnNews(payment, call))) {
+        if (!wasProven || mayRestOnNews(payments, call)) {
             if (call.rosterCheck() == Call.RosterCheck.FAILED) {
                 Payers payers = BankPayer.payersAt(call.gateway());
                 int bank = call.gateway().bank();
@@ -123,9 +124,10 @@ final class IsoRoutes {
             }
             call.requireCurrentRoster();
         }
-        List<Instruction> foreign = instructions.stream()
-                .filter(each -> each.obstacle() == Obstacle.FOREIGN_ACCOUNT)
-                .toList();
+        var foreign = new ArrayList<Instruction>();
+        for (Instruction each : instructions) {
+            if (each.obstacle() == Obstacle.FOREIGN_ACCOUNT) foreign.add(each);
+        }
         if (foreign.isEmpty()) return settle.get();
         return payUnasked(call, foreign)
                 .thenComposeAsync(
@@ -157,9 +159,9 @@ final class IsoRoutes {
 
     private static void holdKinOf(List<Instruction> instructions, Call call) {
         var view = call.gateway().agents();
-        long kin = instructions.stream()
-                .mapToLong(each -> each.identity().kinToExpect() + LostDates.kinToExpect(each.identity(), view))
-                .sum();
+        long kin = 0;
+        for (Instruction each : instructions)
+            kin += each.identity().kinToExpect() + LostDates.kinToExpect(each.identity(), view);
         long charged = call.request().path().equals(PAY)
                 ? (long) COPIES_FOR_KIN * call.request().body().length
                 : 0;
@@ -167,11 +169,14 @@ final class IsoRoutes {
     }
 
     /// A bank may have joined a moment ago, or an agent been registered.
-    private static boolean mayRestOnNews(Payment payment, Call call) {
-        Instruction read = payment.instruction();
-        return read.from() == null
-                || (read.to() == null && read.obstacle() != null)
-                || payment.payerBank() != call.gateway().bank();
+    private static boolean mayRestOnNews(List<Payment> payments, Call call) {
+        for (Payment payment : payments) {
+            Instruction read = payment.instruction();
+            if (read.from() == null
+                    || (read.to() == null && read.obstacle() != null)
+                    || payment.payerBank() != call.gateway().bank()) return true;
+        }
+        return false;
     }
 
     /// Whether this bank has a word on a transaction whose debtor the directory has at another.
@@ -208,9 +213,10 @@ final class IsoRoutes {
     }
 
     private static List<Instruction> instructionsOf(List<Payment> payments, Call call) {
-        return payments.stream()
-                .map(payment -> payment.instructionAt(call.gateway().bank()))
-                .toList();
+        var instructions = new ArrayList<Instruction>(payments.size());
+        for (Payment payment : payments)
+            instructions.add(payment.instructionAt(call.gateway().bank()));
+        return instructions;
     }
 
     static void count(Call call, List<Settlement> settlements, long startNanos) {

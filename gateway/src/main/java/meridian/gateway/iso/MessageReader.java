@@ -179,6 +179,10 @@ final class MessageReader {
     private void readTransaction() throws XMLStreamException {
         if (sharedTerms == null) throw malformed("GrpHdr is missing before the first CdtTrfTxInf");
         if (transactions.size() == maxTransactions) throw Pacs008.tooMany();
+        if (!transactions.isEmpty()) {
+            Arrays.fill(values, Field.INSTRUCTION_ID.ordinal(), FIELDS, null);
+            terms.beginAnother();
+        }
         readElement(ElementName.of(xml.name()), TRANSACTION, true);
         String date = text(has(Field.DATE) ? Field.DATE : Field.GROUP_DATE);
         var references = new References(
@@ -242,7 +246,6 @@ final class MessageReader {
                         Field.CREDITOR_IBAN,
                         Field.CREDITOR_ACCOUNT),
                 route));
-        Arrays.fill(values, Field.INSTRUCTION_ID.ordinal(), FIELDS, null);
     }
 
     /// Not for a pacs.009 or a return, whose `ACSC` also says that its message is saved, which a short seal leaves

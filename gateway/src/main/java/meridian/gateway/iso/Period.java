@@ -3,6 +3,7 @@ package meridian.gateway.iso;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -83,12 +84,10 @@ public record Period(long fromMs, long untilMs, long unclearFromMs, boolean isFr
     /// The sender's own midnight, by the offset that it wrote in the date or else in the time of making. With neither,
     /// UTC's.
     private static long beginningOf(String date, String created) {
-        ZoneOffset offset = offsetIn(date).or(() -> offsetIn(created)).orElse(ZoneOffset.UTC);
-        String day = MessageReader.dayOf(date);
-        LocalDateTime midnight = UsualTime.in(day + "T00:00:00") instanceof LocalDateTime usual
-                ? usual
-                : LocalDate.parse(day).atStartOfDay();
-        return midnight.toInstant(offset).toEpochMilli();
+        ZoneOffset offset = offsetIn(date).orElse(offsetIn(created).orElse(ZoneOffset.UTC));
+        LocalDate usual = UsualTime.dayIn(date);
+        LocalDate day = usual == null ? LocalDate.parse(MessageReader.dayOf(date)) : usual;
+        return Math.multiplyExact(day.toEpochSecond(LocalTime.MIDNIGHT, offset), 1000);
     }
 
     /// That at its end, if it is one that a zone can have.

@@ -82,14 +82,11 @@ final class RouteTerms {
     /// What a message gives that leaves a customer out.
     private static final Customer NOBODY = new RouteTerms().customer("", "", CREDITOR_AGENT, CREDITOR_ACCOUNT);
 
-    private final String[] texts = new String[BY_PATH.size()];
+    /// Null where there is none.
+    private final @Nullable String[] texts = new String[BY_PATH.size()];
 
-    /// A file of a million transactions has few agents. Null until the first transaction has been taken.
+    /// A file of a million transactions has few agents. Null in the first.
     private @Nullable Map<Agent, Agent> agents;
-
-    RouteTerms() {
-        Arrays.fill(texts, "");
-    }
 
     private static Term term(String... paths) {
         var term = new Term(BY_PATH.size());
@@ -158,7 +155,7 @@ final class RouteTerms {
         else texts[term.slot] = text(term).isEmpty() || text(term).equals(text) ? text : UNREADABLE;
     }
 
-    /// Of the transaction that has just been read, whose terms it then forgets.
+    /// Of the transaction that has just been read.
     Route take(Function<Field, String> fields) {
         Customer payer = customer(
                 fields.apply(Field.DEBTOR_IBAN), fields.apply(Field.DEBTOR_ACCOUNT), DEBTOR_AGENT, DEBTOR_ACCOUNT);
@@ -170,7 +167,7 @@ final class RouteTerms {
         String instrument = either(INSTRUMENT, GROUP_INSTRUMENT);
         boolean isInstant = !instrument.isEmpty()
                 && (instrument.equals("INST") || INSTANT.matcher(instrument).matches());
-        var route = new Route(
+        return new Route(
                 payer,
                 payee,
                 settling(INSTRUCTING, GROUP_INSTRUCTING, payer),
@@ -178,9 +175,12 @@ final class RouteTerms {
                 text(METHOD).equalsIgnoreCase(COVERED),
                 isInstant ? text(ACCEPTED) : "",
                 isInstant ? Route.Haste.INSTANT : haste());
+    }
+
+    /// Forgets the terms of the last transaction, before another is read.
+    void beginAnother() {
         if (agents == null) agents = new HashMap<>();
-        Arrays.fill(texts, FIRST_OF_TRANSACTION, texts.length, "");
-        return route;
+        Arrays.fill(texts, FIRST_OF_TRANSACTION, texts.length, null);
     }
 
     private Route.Haste haste() {
@@ -229,10 +229,12 @@ final class RouteTerms {
     }
 
     private String either(Term first, Term otherwise) {
-        return texts[first.slot].isEmpty() ? texts[otherwise.slot] : texts[first.slot];
+        String text = texts[first.slot];
+        return text == null ? text(otherwise) : text;
     }
 
     private String text(Term term) {
-        return texts[term.slot];
+        String text = texts[term.slot];
+        return text == null ? "" : text;
     }
 }

@@ -74,6 +74,15 @@ public final class UsualTime {
         }
     }
 
+    /// The date with which a text begins, or null.
+    ///
+    /// @throws DateTimeException if the calendar has no such day
+    static @Nullable LocalDate dayIn(String text) {
+        return fits(text, 0, "0000-00-00")
+                ? LocalDate.of(number(text, 0, 4), number(text, 5, 7), number(text, 8, 10))
+                : null;
+    }
+
     private static @Nullable ZoneOffset offsetAt(String text, int at) {
         char sign = text.charAt(at);
         int rest = text.length() - at - 1;
