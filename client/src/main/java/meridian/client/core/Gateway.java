@@ -193,6 +193,11 @@ public final class Gateway implements Receiver {
         return engine.agents.hasNewForms();
     }
 
+    /// Whether the ledger is proven to run later rules than this build knows. No offer or verdict may be made then.
+    public boolean hasUnknownRules() {
+        return engine.tenure.rules().areUnknown();
+    }
+
     /// A roster that is no older than this call, by when [#agents] is no older either. It fails without a quorum.
     public CompletableFuture<Roster> confirmRoster(Duration timeout) {
         return call(timeout, deadline -> engine.reads.whileLive(() -> engine.rosters.confirm(deadline)));
@@ -359,6 +364,16 @@ public final class Gateway implements Receiver {
                         deadline,
                         () -> completedFuture(
                                 Optional.ofNullable(engine.reads.find(id).answer()))));
+    }
+
+    /// Says at once that none of them is [#known], but for writes that its loop has yet to take. False says nothing.
+    public boolean knowsNoneOf(List<UUID> ids) {
+        GatewayStatus now = engine.status();
+        boolean isOpen = now.state() == GatewayState.WRITING
+                || now.state() == GatewayState.SPARE
+                || now.state() == GatewayState.SUPERSEDED;
+        // With no quorum it also knows what its earlier lives have signed.
+        return isOpen && now.quorum() && engine.tenure.ids().rulesOut(ids);
     }
 
     /// The positions of those that are [#known]. They take one turn of the loop, so give a few thousand at most.

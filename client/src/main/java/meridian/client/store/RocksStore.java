@@ -226,6 +226,12 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     }
 
     @Override
+    public boolean rulesOut(long[] ids, int count) {
+        IdTable current = readable;
+        return current != null && current.rulesOut(ids, count);
+    }
+
+    @Override
     public synchronized CompletableFuture<Void> add(Addition addition) {
         if (gathering == null) {
             var next = new Group();
@@ -248,6 +254,19 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         if (group == null || group.isHurried) return;
         group.isHurried = true;
         writer.execute(() -> write(group));
+    }
+
+    @Override
+    public boolean lacksEndedNames() {
+        IdTable current = readable;
+        return current != null && current.lacksEndedNames();
+    }
+
+    @Override
+    public CompletableFuture<Void> addEndedNames(List<Addition> batches, boolean areLast) {
+        var done = new CompletableFuture<Void>();
+        later(done, () -> table.addEndedNames(batches, areLast));
+        return done;
     }
 
     @Override

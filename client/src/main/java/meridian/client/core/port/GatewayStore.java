@@ -44,6 +44,11 @@ public interface GatewayStore {
     /// @param ids the high and the low half of each
     default void expect(long[] ids, int count) {}
 
+    /// Whether it is sure that [#find] would miss them all. Any thread may call it, and it asks no disk.
+    ///
+    /// @param ids as for [#expect]
+    boolean rulesOut(long[] ids, int count);
+
     /// Adds the next batch of the chain. An id that is already there keeps its first record. Additions complete in
     /// order, and fail with [DamagedIndexException] if a [#repair] would help.
     CompletableFuture<Void> add(Addition addition);
@@ -56,6 +61,15 @@ public interface GatewayStore {
     ///
     /// @param horizon by about when their space should be free
     void raiseFloor(long toMs, Duration horizon);
+
+    /// Whether an earlier release has added batches, and so has left out the
+    /// [ended names][meridian.protocol.operation.SealNames#ended] in them.
+    boolean lacksEndedNames();
+
+    /// Adds those of batches that the index has. The marker stays.
+    ///
+    /// @param areLast whether it then lacks none
+    CompletableFuture<Void> addEndedNames(List<Addition> batches, boolean areLast);
 
     /// Forgets every id, after the additions made so far and before any later one.
     CompletableFuture<Void> clear();
