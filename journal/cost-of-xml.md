@@ -76,7 +76,7 @@ The loops ran over 600 messages in the dialects of the benchmark's 30 banks, wit
 | Change | What it gains by itself |
 |---|---|
 | `XmlOutput` writes into a buffer of bytes that its thread keeps, and the tags of a pacs.002 are encoded once | A letter falls from 9.8 to 7.6 µs, and a report from 4.6 to 2.8. The report's id also no longer comes from the secure generator, and its stamp needs no formatter |
-| Texts are escaped from an array of characters, and usual names are copied as bytes | A letter falls to 6.6 µs, and a report to 2.1. A loop over `String.charAt` had taken about 5 ns a character in a gateway |
+| Texts are escaped from an array of characters, and usual names are copied as bytes | A letter falls to 6.6 µs, and a report to 2.1. The loop over `String.charAt` had been 0.8% of a gateway |
 | The payee works out no `Meaning` | 2.3 µs and 0.8 KB at the payee |
 | One pass checks that a text is normal and encodes it for both hashes | About 1 µs and 1 KB at the payee, and 2 KB at the payer |
 | Greek, Cyrillic, Chinese and more Latin letters skip the normaliser | 0.3 to 0.6 µs, which is within the noise |
@@ -96,7 +96,7 @@ In a gateway the gains are smaller. These are shares of one gateway process's CP
 | Finding a report's verdicts | 0.6, 0.5 | 0.4 |
 | All | 20.7, 22.5 | 15.8 |
 
-Their share of the garbage fell from 29% and 27% to 24%.
+Their share of the garbage fell from 30% and 27% to 24%.
 
 ### Keeping the bytes
 
@@ -111,6 +111,6 @@ A letter's bytes may not change, and Woodstox's writer has habits. It escapes a 
 | [Writing a single payment's letter while it is read](cost-of-xml-letter.patch), with no tree | A profile gave the tree and its copy 30% of the payer's work, so a large gain was expected. There was none: 30.0 µs against 29.7, though 2.6 KB less. A file of three must then be read again from its start, and took 28.6 µs a transaction against 24.0. The patch has no tests, and no route calls it |
 | Putting an offer into JSON without decoding it | Not built. Another bank's bytes must still be checked, and decoding is 0.2% of a gateway |
 | Leaving out a report that nobody reads | Not possible. Each of the three is an answer, or a field of the inbox, that the API promises |
-| The JVM's usual limits on inlining | The loops' best rounds were 11% to 16% quicker in the one quiet pair of runs. With Shenandoah's barriers, even `String.equals` and `ArrayList.add` are often too large for a gateway's limit. That limit is there for [a cold start](cold-messages.md) |
+| The JVM's usual limits on inlining | The loops' best rounds were 7% to 16% quicker in one pair of runs. In a second pair, the side with the limits was never undisturbed. With Shenandoah's barriers, even `String.equals` and `ArrayList.add` are often too large for a gateway's limit. That limit is there for [a cold start](cold-messages.md) |
 
 Woodstox's parser is now nearly half of both readings, and no other method has 5% of them. Halving the whole would need a parser that works on bytes. That would have to agree with Woodstox on every hostile document, and on where it splits a text, since those splits show in a letter's escapes.
