@@ -132,7 +132,8 @@ public final class Mirror {
         var places = new CompletableFuture<List<Place>>();
         answer(places, () -> {
             writeGathered();
-            places.complete(living().append(shelf, LogName.dayOf(keepUntilMs), rows));
+            List<MirrorRow> placed = living().append(shelf, LogName.dayOf(keepUntilMs), rows);
+            places.complete(placed.stream().map(MirrorRow::place).toList());
         });
         return places;
     }
@@ -325,7 +326,7 @@ public final class Mirror {
         }
         boolean mayMeetATwin = calls.mayBeAnswered();
         present.rolls().review(mayMeetATwin);
-        isWhole |= vault.hasLooked() && present.hasAll(mayMeetATwin);
+        if (!isWhole) isWhole = vault.hasLooked() && present.hasAll(mayMeetATwin);
         waits.review(present.logs(), present.twins(), present.syncedWrites(), mayMeetATwin);
     }
 

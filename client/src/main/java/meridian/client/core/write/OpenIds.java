@@ -11,6 +11,7 @@ import meridian.client.Status;
 import meridian.client.core.port.IdHash;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.SealNames;
+import org.jspecify.annotations.Nullable;
 
 /// Where each id is that has been accepted but is not yet in the index: a table with linear probing that neither
 /// allocates nor boxes for an entry. It holds only a hash of each id, so a search for a new one reads a single cache
@@ -22,9 +23,13 @@ import meridian.protocol.operation.SealNames;
 final class OpenIds {
     static final long ABSENT = -1;
     private static final int LEAST_CAPACITY = 16;
+    private static final int MOST_SIEVE_WORDS = 1 << 20;
 
     /// The low half of a [name's][SealNames] id, and the number of an operation that has it.
     private record Named(long low, long number) {}
+
+    /// What other threads read. Neither loses an entry, and both are whole before they are shown.
+    private record Shown(long[] cells, @Nullable NameSieve sieve) {}
 
     private final long seed;
     private final ArrayDeque<Named> namedInOrder = new ArrayDeque<>();
@@ -41,6 +46,12 @@ final class OpenIds {
     /// The hash in the high half and the low half of the id's number, or zero if the cell is empty.
     private long[] cells = new long[LEAST_CAPACITY];
 
+    /// Has every name of [#namedInOrder], so that a new payment's dozens need not be sought in the maps. It is made
+    /// anew
+    /// with the cells, and is null until a name comes.
+    private @Nullable NameSieve sieve;
+
+    private volatile Shown shown = new Shown(cells, null);
     private int usedCells;
     private long floor;
     private long next;
@@ -56,17 +67,34 @@ final class OpenIds {
     /// the first transfer with that name that has applied or still can, and its ended id one that never will.
     long find(long high, long low) {
         int hash = hash(high, low);
-        for (int cell = home(hash); cells[cell] != 0; cell = after(cell)) {
+        for (int cell = home(hash, cells); cells[cell] != 0; cell = after(cell, cells)) {
             if (hashOf(cells[cell]) != hash) continue;
             long number = numberOf(cells[cell]);
             if (number >= floor && parcel(number).hasId(slot(number), high, low)) return number;
         }
-        if (high != SealNames.ID_HIGH) return ABSENT;
+        if (high != SealNames.ID_HIGH || sieve == null || !sieve.mayHold(low)) return ABSENT;
         long holder = findNamed(low);
         if (holder != ABSENT) return holder;
         // If this is an ended name, that notes the declines.
         var _ = findNamed(SealNames.endedLow(low));
         return declined.isEmpty() ? ABSENT : declined.getOrDefault(low, ABSENT);
+    }
+
+    /// See `GatewayStore.rulesOut`. Any thread may call it.
+    boolean rulesOut(long[] ids, int count) {
+        long[] table = shown.cells;
+        for (int i = 0; i < 2 * count; i += 2) {
+            int hash = hash(ids[i], ids[i + 1]);
+            int cell = home(hash, table);
+            for (long entry; (entry = table[cell]) != 0; cell = after(cell, table)) {
+                if (hashOf(entry) == hash) return false;
+            }
+        }
+        NameSieve names = shown.sieve;
+        for (int i = 0; names != null && i < 2 * count; i += 2) {
+            if (ids[i] == SealNames.ID_HIGH && names.mayHold(ids[i + 1])) return false;
+        }
+        return true;
     }
 
     private long findNamed(long low) {
@@ -93,7 +121,7 @@ final class OpenIds {
     /// See `GatewayStore.expect`.
     void expect(long[] ids, int count) {
         long seen = 0;
-        for (int i = 0; i < count; i++) seen |= cells[home(hash(ids[2 * i], ids[2 * i + 1]))];
+        for (int i = 0; i < count; i++) seen |= cells[home(hash(ids[2 * i], ids[2 * i + 1]), cells)];
         prefetched = seen;
     }
 
@@ -113,12 +141,23 @@ final class OpenIds {
         }
         if (2 * usedCells >= cells.length) rebuild();
         for (int name = SealNames.countIn(operation); name-- > 0; ) {
-            namedInOrder.add(new Named(SealNames.idLow(operation, name, true), next));
-            named.computeIfAbsent(namedInOrder.getLast().low, _ -> new ArrayDeque<>(1))
-                    .add(next);
+            long low = SealNames.idLow(operation, name, true);
+            namedInOrder.add(new Named(low, next));
+            named.computeIfAbsent(low, _ -> new ArrayDeque<>(1)).add(next);
+            if (sieve == null) show();
+            else sieve.add(low);
         }
         insert(((long) hash(operation.idHigh(), operation.idLow()) << Integer.SIZE)
                 | Integer.toUnsignedLong((int) next++));
+    }
+
+    private void show() {
+        sieve = null;
+        if (!namedInOrder.isEmpty()) {
+            sieve = new NameSieve(seed, Math.min(2 * cells.length, MOST_SIEVE_WORDS));
+            for (Named each : namedInOrder) sieve.add(each.low);
+        }
+        shown = new Shown(cells, sieve);
     }
 
     /// Forgets the ids of this parcel and of all before it.
@@ -151,11 +190,11 @@ final class OpenIds {
     }
 
     /// Cells are in the order of their hashes, so a rebuild writes them almost in sequence.
-    private int home(int hash) {
+    private static int home(int hash, long[] cells) {
         return IdHash.within((long) hash << Integer.SIZE, cells.length);
     }
 
-    private int after(int cell) {
+    private static int after(int cell, long[] cells) {
         return cell + 1 == cells.length ? 0 : cell + 1;
     }
 
@@ -169,8 +208,8 @@ final class OpenIds {
     }
 
     private void insert(long entry) {
-        int cell = home(hashOf(entry));
-        while (cells[cell] != 0) cell = after(cell);
+        int cell = home(hashOf(entry), cells);
+        while (cells[cell] != 0) cell = after(cell, cells);
         cells[cell] = entry;
         usedCells++;
     }
@@ -182,5 +221,6 @@ final class OpenIds {
         for (long entry : old) {
             if (entry != 0 && numberOf(entry) >= floor && numberOf(entry) < next) insert(entry);
         }
+        show();
     }
 }
