@@ -22,3 +22,8 @@ Two other cures were weighed and not built. A message that says "I have stopped"
 
 **Tests.** `PostTest.noLetterWaitsWhenItsRelayTakesASeat` and `MessagesAtASwapTest` count simulated time, and both failed before the cure.
 `PostOfficeTest` had a test that demanded the drop. Three replace it: a seated standby and one that is behind each carry through the notice and answer nobody, and a strained member carries nothing.
+
+## The same mistake elsewhere
+
+A standby that was killed cost its letters as much, although the gateway's network knew at once that it had gone. The post now hears of that, gives the relay up and repeats what it had sent through it. A line also no longer follows the other end to a relay that it has given up.
+The slowest question and reply took 548, 538 and 298 ms for three victims, and now under 100 ms. `PostTest.lettersLeaveAKilledStandbyAtOnce` shows it. A standby that goes dark still costs a line its patience.

@@ -606,6 +606,7 @@ public final class Gateway implements Receiver {
     @Override
     public void disconnected(Peer peer) {
         if (peer instanceof Peer.Node node) loop.post(() -> engine.disconnected(node));
+        post.disconnected(peer);
         engine.forks.witness().disconnected(peer);
     }
 

@@ -132,6 +132,10 @@ public final class PostAccess {
         receiver.receive(relay, message);
     }
 
+    void disconnected(Peer relay) {
+        receiver.disconnected(relay);
+    }
+
     private <T> CompletableFuture<T> call(Duration timeout, LongFunction<CompletableFuture<T>> body) {
         long deadlineNanos = environment.loop().nanoTime() + timeout.toNanos();
         var read = new Read<T>(

@@ -146,6 +146,10 @@ final class Correspondent {
         lines.clear();
     }
 
+    void leave(Peer.Node gone) {
+        for (Line line : lines.values()) line.leave(gone);
+    }
+
     boolean isQuiet() {
         if (!standing.isEmpty()) return false;
         for (Line line : lines.values()) {

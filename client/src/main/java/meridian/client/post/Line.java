@@ -23,7 +23,7 @@ public final class Line {
     private static final long DEAD_NANOS = 3_000_000_000L;
     private static final long IDLE_NANOS = 600_000_000_000L;
 
-    private record Sent(List<Letter> letters, int bytes, long nanos) {}
+    private record Sent(List<Letter> letters, int bytes, long nanos, Peer.Node relay) {}
 
     private final Loop loop;
     private final Relays relays;
@@ -150,18 +150,26 @@ public final class Line {
         boolean isOverdue = !unacknowledged.isEmpty()
                 && loop.nanoTime() - unacknowledged.firstEntry().getValue().nanos > patienceNanos;
         way.review(isOverdue);
-        if (isOverdue) {
-            for (Sent sent : unacknowledged.sequencedValues().reversed())
-                sent.letters.reversed().forEach(unsent::addFirst);
-            unsentBytes += unacknowledgedBytes;
-            unacknowledgedBytes = 0;
-            unacknowledged.clear();
-            flush();
-        }
+        if (isOverdue) sendAgain();
         if (haveReceiptsWaited) {
             var _ = sendFrame(List.of());
         }
         haveReceiptsWaited = !receipts.isEmpty();
+    }
+
+    /// The relay has been given up, and what it had not passed on is lost.
+    void leave(Peer.Node gone) {
+        way.review(false);
+        if (unacknowledged.values().stream().anyMatch(sent -> sent.relay.equals(gone))) sendAgain();
+    }
+
+    private void sendAgain() {
+        for (Sent sent : unacknowledged.sequencedValues().reversed())
+            sent.letters.reversed().forEach(unsent::addFirst);
+        unsentBytes += unacknowledgedBytes;
+        unacknowledgedBytes = 0;
+        unacknowledged.clear();
+        flush();
     }
 
     void flush() {
@@ -178,7 +186,7 @@ public final class Line {
             }
             if (letters.isEmpty()) return;
             way.approach();
-            unacknowledged.put(sendFrame(letters), new Sent(letters, bytes, now));
+            unacknowledged.put(sendFrame(letters), new Sent(letters, bytes, now, way.relay()));
             unacknowledgedBytes += bytes;
             if (unansweredNanos == null) unansweredNanos = now;
         }

@@ -17,6 +17,7 @@ import meridian.protocol.message.Message;
 import meridian.protocol.message.PostMessage;
 import meridian.protocol.message.PostMessage.Carry;
 import meridian.protocol.port.Loop;
+import meridian.protocol.port.Receiver;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
@@ -75,7 +76,17 @@ public final class Post {
 
     /// Begins to listen. Any thread may call it.
     public void start() {
-        gateway.post().deliverTo(this::offer);
+        gateway.post().deliverTo(new Receiver() {
+            @Override
+            public void receive(Peer from, Message message) {
+                offer(from, message);
+            }
+
+            @Override
+            public void disconnected(Peer peer) {
+                if (peer instanceof Peer.Node relay) arrivals.post(relay, Arrivals.THE_RELAY, 0, () -> leave(relay));
+            }
+        });
         loop.post(this::tick);
         loop.every(TICK, this::tick);
     }
@@ -154,6 +165,10 @@ public final class Post {
             long arrivedNanos = loop.nanoTime();
             arrivals.post(relay, Arrivals.THE_RELAY, 0, () -> relays.answered(relay, arrivedNanos));
         }
+    }
+
+    private void leave(Peer.Node gone) {
+        if (relays.giveUp(gone)) banks.values().forEach(bank -> bank.leave(gone));
     }
 
     private void receive(Peer.Node relay, Carry carry) {

@@ -55,15 +55,20 @@ final class Relays {
     /// A standby that takes a seat carries on only until gateways have left it, and reads at a member's pace.
     void leaveTheSeated() {
         for (Peer.Node standby : standbys) {
-            if (!gateway.roster().isSeated(standby.name())) continue;
-            answeredNanos.remove(standby);
-            review();
+            if (gateway.roster().isSeated(standby.name())) giveUp(standby);
         }
     }
 
     void answered(Peer.Node relay, long arrivedNanos) {
         distances.answered(relay, arrivedNanos);
         if (answeredNanos.put(relay, loop.nanoTime()) == null) review();
+    }
+
+    /// Until it answers again. Says whether it was live.
+    boolean giveUp(Peer.Node relay) {
+        if (answeredNanos.remove(relay) == null) return false;
+        review();
+        return true;
     }
 
     boolean isLive(Peer.Node relay) {

@@ -62,6 +62,7 @@ final class Way {
     }
 
     void heardThrough(Peer.Node carrier) {
+        if (!relays.isLive(carrier)) return;
         if (isApproaching && loop.nanoTime() - approachedNanos < TRY_NANOS) return;
         if (relays.isDetour(carrier) && !relays.isDetour(relay) && loop.nanoTime() - triedNanos < TRY_NANOS) return;
         relay = carrier;

@@ -293,6 +293,20 @@ class PostTest {
         assertTrue(slowest.toMillis() < 100, "a question took " + slowest);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void lettersLeaveAKilledStandbyAtOnce(int site) {
+        var consortium = small(3).sites(3).start();
+        List<Clerk> clerks =
+                IntStream.range(0, 6).mapToObj(bank -> clerk(consortium, bank)).toList();
+        var _ = slowestRound(consortium, clerks, Duration.ofSeconds(2));
+
+        consortium.after(Duration.ofMillis(5), standbyIn(consortium, site)::kill);
+        Duration slowest = slowestRound(consortium, clerks, Duration.ofSeconds(3));
+
+        assertTrue(slowest.toMillis() < 100, "a question took " + slowest);
+    }
+
     /// In a round, every bank asks every other one a question.
     private static Duration slowestRound(Consortium consortium, List<Clerk> clerks, Duration span) {
         Duration slowest = Duration.ZERO;
