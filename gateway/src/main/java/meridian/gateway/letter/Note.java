@@ -50,9 +50,6 @@ public sealed interface Note extends Writable {
             boolean hasLongRef,
             boolean mayWait)
             implements Note {
-        /// With its tag and a long ref.
-        private static final int BYTES_AROUND_XML = 34 + Seal.SALT_BYTES + Ticket.VOUCHER_BYTES;
-
         private static final int LONG_REF = 1;
         private static final int MAY_WAIT = 2;
 
@@ -277,8 +274,6 @@ public sealed interface Note extends Writable {
     }
 
     static byte[] encode(Note note) {
-        var out = note instanceof Offer offer ? new Writer(Offer.BYTES_AROUND_XML + offer.xml.size()) : new Writer();
-        VARIANTS.write(out, note);
-        return out.finish();
+        return Writer.encode(out -> VARIANTS.write(out, note));
     }
 }
