@@ -2,7 +2,7 @@
 
 Busy gateways used to send letters on a tick of 24 ms. The less they gather, the more of the frames between 870 pairs of banks hold one letter. What a frame costs is then paid twice for each payment: once for the offer and once for the verdict.
 In the profile of the drill at 10,000 payments a second, with the tick, the post took 6.0% of the gateways' 1.16 ms. Signatures on verdicts were 1.6 of those points, and the cipher 0.9.
-With the changes below and [without the naps](hand-overs.md), it took 7.0% of 1.15 ms, with 2.1 points for signatures and 0.9 for the cipher. So these changes paid for only a part of what less gathering cost.
+With the changes below and without the naps, it took 7.0% of 1.15 ms, with 2.1 points for signatures and 0.9 for the cipher. So these changes paid for only a part of what less gathering cost.
 
 ## One connection for a process's letters
 
@@ -54,5 +54,5 @@ In the runs above, the tick with its receipts fell from between 69 and 80 sample
 
 So a verdict that leaves alone costs one signature and one check, and only gathering verdicts makes that less.
 
-**The way of a letter** was not changed. A reading of a line and a relay found no wait but that for departure, and [an offer takes 18 ms](where-the-time-goes.md) from its call to its payee when gateways do not nap.
+**The way of a letter** was not changed. A reading of a line and a relay found no wait but that for departure, and [an offer takes 18 ms](where-the-time-goes.md) from its call to its payee at 100 payments a second.
 Two banks in a site that has no standby do go through another site, which costs their payment 40 ms. A standby in every site cures that.
