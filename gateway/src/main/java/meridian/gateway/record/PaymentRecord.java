@@ -49,7 +49,8 @@ public final class PaymentRecord {
     private static final Duration TICK = Duration.ofMillis(200);
     /// So that a busy bank's rows are written many at a time.
     private static final long STEP_NANOS = Duration.ofMillis(20).toNanos();
-    private static final long BUSY_STEP_NANOS = Duration.ofMillis(100).toNanos();
+    /// For a busy process, or while no caller waits. One that comes has a step taken at once.
+    private static final long UNHURRIED_STEP_NANOS = Duration.ofMillis(100).toNanos();
     /// For a twin's answer, so that a search which waits for nothing else can still be complete.
     private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -105,6 +106,7 @@ public final class PaymentRecord {
     private volatile long steppedNanos;
     private long opensNanos;
     private String problem = "";
+    private volatile boolean isAwaited;
     private volatile boolean isClosed;
 
     public PaymentRecord(Ground ground) {
@@ -339,6 +341,11 @@ public final class PaymentRecord {
         var waiter = new Waiter(isDue, loop.nanoTime() + patience.toNanos(), new CompletableFuture<>());
         loop.post(() -> {
             waiters.add(waiter);
+            // A step that was planned while nobody waited is too far off.
+            if (!isAwaited) {
+                isAwaited = true;
+                isWoken.set(false);
+            }
             step(false);
         });
         return waiter.done;
@@ -346,7 +353,7 @@ public final class PaymentRecord {
 
     private void wake() {
         if (isWoken.get() || isWoken.getAndSet(true)) return;
-        long pauseNanos = loop.gathersWork() ? BUSY_STEP_NANOS : STEP_NANOS;
+        long pauseNanos = isAwaited && !loop.gathersWork() ? STEP_NANOS : UNHURRIED_STEP_NANOS;
         loop.after(Math.max(0, steppedNanos + pauseNanos - loop.nanoTime()), () -> {
             isWoken.set(false);
             step(false);
@@ -382,6 +389,7 @@ public final class PaymentRecord {
                 waiter.done.completeExceptionally(new UnavailableException("the record is not open " + problem));
             return waiter.done.isDone();
         });
+        isAwaited = !waiters.isEmpty();
     }
 
     /// Null while it cannot be opened.
