@@ -2,7 +2,6 @@ package meridian.transport.network;
 
 import io.netty.channel.EventLoop;
 import java.util.List;
-import java.util.function.BiFunction;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.Lane;
 import meridian.transport.io.IoThreads;
@@ -28,6 +27,7 @@ public final class NetworkThreads implements AutoCloseable {
     private final @Nullable EventLoop urgent;
     private final @Nullable EventLoop asking;
     private final SharedConnections onUrgent;
+    private final SharedConnections onBulk;
     private final SharedConnections onAsking = new SharedConnections();
 
     /// Sized to this machine.
@@ -37,26 +37,26 @@ public final class NetworkThreads implements AutoCloseable {
 
     /// @param width the number of threads for questions, and for watchers. Data and results each get twice as many
     public NetworkThreads(int width) {
-        this(width, IoThreads::new);
-    }
-
-    /// @param forMessages makes the threads of the lanes that letters and the feed take
-    private NetworkThreads(int width, BiFunction<String, Integer, IoThreads> forMessages) {
         votes = new SocketThread("io-votes");
         gateways = new SocketThread("io-gateways");
         results = new IoThreads("io-results", 2 * width);
         data = new IoThreads("io-data", 2 * width);
-        bulk = forMessages.apply("io-bulk", 1);
-        queries = forMessages.apply("io-queries", width);
+        bulk = new IoThreads("io-bulk", 1);
+        queries = new IoThreads("io-queries", width);
         watchers = new IoThreads("io-watchers", width);
         lobby = new IoThreads("io-lobby", 2 * width);
         urgent = null;
         asking = null;
         onUrgent = new SharedConnections();
+        onBulk = new SharedConnections();
     }
 
     private NetworkThreads(
-            NetworkThreads shared, @Nullable EventLoop urgent, SharedConnections onUrgent, @Nullable EventLoop asking) {
+            NetworkThreads shared,
+            @Nullable EventLoop urgent,
+            SharedConnections onUrgent,
+            SharedConnections onBulk,
+            @Nullable EventLoop asking) {
         votes = shared.votes;
         gateways = shared.gateways;
         results = shared.results;
@@ -67,12 +67,8 @@ public final class NetworkThreads implements AutoCloseable {
         lobby = shared.lobby;
         this.urgent = urgent;
         this.onUrgent = onUrgent;
+        this.onBulk = onBulk;
         this.asking = asking;
-    }
-
-    /// Sized to this machine, and [pooled][IoThreads#pooled].
-    public static NetworkThreads ofGateways() {
-        return new NetworkThreads(usualWidth(), IoThreads::pooled);
     }
 
     private static int usualWidth() {
@@ -80,14 +76,14 @@ public final class NetworkThreads implements AutoCloseable {
     }
 
     /// The same threads, but with the lanes that a payment waits for on this one, where the gateways that are given
-    /// the result share their connections. Only the original is closed.
+    /// the result share their connections. They share those for letters too. Only the original is closed.
     public NetworkThreads withUrgentLanesOn(SocketThread thread) {
-        return new NetworkThreads(this, thread.eventLoop(), new SharedConnections(), null);
+        return new NetworkThreads(this, thread.eventLoop(), new SharedConnections(), new SharedConnections(), null);
     }
 
     /// The same urgent lanes, for gateways that also share their connections for questions, on one of those threads.
     public NetworkThreads sharingQuestions() {
-        return new NetworkThreads(this, urgent, onUrgent, queries.next());
+        return new NetworkThreads(this, urgent, onUrgent, onBulk, queries.next());
     }
 
     /// The thread of the votes lanes between nodes.
@@ -102,6 +98,7 @@ public final class NetworkThreads implements AutoCloseable {
 
     SharedConnections sharedOn(EventLoop thread) {
         if (thread.equals(asking)) return onAsking;
+        if (urgent != null && thread.equals(bulk.next())) return onBulk;
         return thread.equals(urgent) ? onUrgent : new SharedConnections();
     }
 
