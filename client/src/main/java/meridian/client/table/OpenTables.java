@@ -216,6 +216,8 @@ final class OpenTables implements Tables, AutoCloseable {
         using.readLock().lock();
         try {
             requireOpen();
+            // Each copy flushes one more.
+            SmallFiles.mergeSome(db, familyOf(Table.MIRROR));
             try (Checkpoint checkpoint = Checkpoint.create(db)) {
                 checkpoint.createCheckpoint(folder.toString());
             }

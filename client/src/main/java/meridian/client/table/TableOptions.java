@@ -88,8 +88,10 @@ final class TableOptions {
             .setLevel0FileNumCompactionTrigger(16);
 
     /// Its rows are added at the ends of a few ranges. Most are a few messages, which compress well only together.
-    private static final ColumnFamilyOptions APPENDED = common().setTableFormatConfig(
-                    RocksTables.within(CACHE).setBlockSize(64 << 10))
+    private static final ColumnFamilyOptions APPENDED = common()
+            // A flush of two ranges overlaps all that the first level has of the later one, and has it rewritten.
+            .setMaxBytesForLevelBase(8 << 20)
+            .setTableFormatConfig(RocksTables.within(CACHE).setBlockSize(64 << 10))
             .setCompressionType(CompressionType.ZSTD_COMPRESSION)
             .setCompressionOptions(QUICKEST);
 
