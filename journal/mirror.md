@@ -14,7 +14,7 @@ machine in memory for each message, which suits neither.
 | What a log is | One for each gateway. Or one for each opening of its store | The second. A gateway with an old disk would otherwise give old numbers to new rows. It fetches its own earlier logs like any others |
 | Where the key is | In the mirror. Or in each user's own view | The user's. Both had an index anyway, and a second one would be a random write for each row |
 | How rows go | Row by row. Or a log for each last day | By the log, which is one deletion of a range. It also leaves no gaps, so a gap always means damage |
-| Compression | By RocksDB, and again for the line. Or once, as rows are put | Once, in chunks of up to 64 KiB. A member relays only 4 MiB a second for one pair of banks, and a bank's tables share a write buffer of 16 MiB |
+| Compression | By RocksDB, and again for the line. Or once, as rows are put | Once, in chunks of up to 64 KiB. A member relays only 4 MiB a second for one pair of banks, and a bank's tables shared a write buffer of 16 MiB. Small chunks are [now stored plain](plain-chunks.md) |
 | Finding a twin | A new letter. The version of the rules. Or a letter that 5.0.0 already ignores | The third: a `Copied` for a message that cannot exist. The record needs the mirror under version 4 too, and 5.0.0 would log a new letter as unreadable |
 | The backup store as a second disk | The series for returns. Or objects of its own | Its own. That series is written whole each time, so a long queue would delay every return. What counts as another disk is still decided in one place |
 | Its thread | The store's. Or its own | Its own. The store's answers each offer's look-up, and would have waited for a payroll |
