@@ -40,7 +40,7 @@ An idle process with 30 banks that had all used messages took 0.7 cores, which i
 | A page wakes only the shards that have a credit in it, and all of them every 100 ms | Up to four wake-ups for each page. Not timed by itself |
 | The first eight banks of a group share their connections for questions, as later ones did | A member answers all waiting feeds on one certificate, and those answers can now share a packet. Not timed by itself |
 
-A member that forges a COMMIT is no longer cut off for 2 s, since its signature is checked when another member's arrives. It costs one check for each block, as a forged OUTCOME does.
+A signature is now checked when another member's arrives, so my first version no longer cut off a member that forged a COMMIT. The tally now names the forger, of an OUTCOME too.
 
 A shared certificate serves only a gateway with the same ledger and committee. Neighbours may disagree about the committee after a fork.
 

@@ -130,7 +130,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         early = new EarlyCertificates(environment, certificates, floor, gate, queries, this);
         subscription = new Subscription(environment, certificates, nodes, tenure);
         results = new Results(tenure, early);
-        assembler = new Assembler(environment, certificates, results);
+        assembler = new Assembler(environment, certificates, results, this::cutOff);
         spare = new Spare(environment, certificates, nodes, floor, fitness, tenure, early, this::readHead);
         reads = new Reads(environment, certificates, floor, queries, tenure, spare);
         feedPace = new FeedPace(loop);
@@ -183,6 +183,11 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         long epoch = certificates.epochs().epoch();
         boolean wasWanted = take(from, message) || certificates.epochs().epoch() > epoch;
         if (budget.charge(from, wasWanted)) nodes.timedOut(from);
+    }
+
+    private void cutOff(Peer.Node forger) {
+        budget.cutOff(forger);
+        nodes.timedOut(forger);
     }
 
     /// Says whether the message answered a question.

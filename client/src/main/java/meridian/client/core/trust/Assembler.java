@@ -5,10 +5,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import meridian.client.core.port.Environment;
 import meridian.client.core.port.SharedCertificates;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Committee;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.message.ClientMessage.Executed.Push;
 import meridian.protocol.port.Loop;
@@ -60,14 +62,15 @@ public final class Assembler {
         Certificate<Outcome> early;
 
         Round(Committee committee) {
-            commits = new ResultTally<>(unmetered, committee, shared);
-            outcomes = new ResultTally<>(unmetered, committee, shared);
+            commits = new ResultTally<>(unmetered, committee, shared, onForgery);
+            outcomes = new ResultTally<>(unmetered, committee, shared, onForgery);
         }
     }
 
     private final Loop loop;
     private final Certificates certificates;
     private final Listener listener;
+    private final Consumer<Peer.Node> onForgery;
     private final Map<Position, Round> rounds = new LinkedHashMap<>();
     private final Map<String, Long> heldBytes = new HashMap<>();
 
@@ -76,12 +79,14 @@ public final class Assembler {
 
     private final SharedCertificates shared;
 
-    public Assembler(Environment environment, Certificates certificates, Listener listener) {
+    public Assembler(
+            Environment environment, Certificates certificates, Listener listener, Consumer<Peer.Node> onForgery) {
         this.loop = environment.loop();
         this.unmetered = environment.genesis().domain(environment.scheme());
         this.shared = environment.heap().process().certificates();
         this.certificates = certificates;
         this.listener = listener;
+        this.onForgery = onForgery;
     }
 
     public boolean awaits(Commit commit) {

@@ -51,6 +51,11 @@ public final class CheckBudget extends ForwardingScheme {
         return !bucket.hasTokens(nowNanos);
     }
 
+    /// For a bad signature that was checked later than its message came.
+    public void cutOff(Peer.Node forger) {
+        bucketOf(forger).emptyFor(CUT_OFF, clockNanos.getAsLong());
+    }
+
     private TokenBucket bucketOf(Peer.Node node) {
         return buckets.computeIfAbsent(node, _ -> new TokenBucket(CHECKS_PER_SECOND, BURST, clockNanos.getAsLong()));
     }

@@ -5,8 +5,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import meridian.client.core.port.SharedCertificates;
 import meridian.protocol.committee.Committee;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Result;
@@ -26,12 +28,14 @@ final class ResultTally<S extends Result> {
     private final SigningDomain domain;
     private final Committee committee;
     private final SharedCertificates shared;
+    private final Consumer<Peer.Node> onForgery;
     private final Map<S, Signers> byStatement = new HashMap<>();
 
-    ResultTally(SigningDomain domain, Committee committee, SharedCertificates shared) {
+    ResultTally(SigningDomain domain, Committee committee, SharedCertificates shared, Consumer<Peer.Node> onForgery) {
         this.domain = domain;
         this.committee = committee;
         this.shared = shared;
+        this.onForgery = onForgery;
     }
 
     /// Returns a valid certificate of its statement if this signature completes one, or a neighbour has one.
@@ -51,6 +55,7 @@ final class ResultTally<S extends Result> {
             Signed<S> next = signers.unchecked.removeLast();
             if (next.isValid(domain, committee))
                 signers.valid.add(new Certificate.SeatSignature(next.seat(), next.signature()));
+            else onForgery.accept(new Peer.Node(committee.member(next.seat()).name()));
         }
         var certificate = new Certificate<>(signed.statement(), signers.valid);
         shared.add(certificate, domain, committee);

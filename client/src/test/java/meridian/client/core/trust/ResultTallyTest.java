@@ -6,12 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import meridian.client.core.port.SharedCertificates;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.ForwardingScheme;
 import meridian.protocol.crypto.Hash;
@@ -32,6 +34,7 @@ class ResultTallyTest {
     private static final Commit RESULT = resultOf(new Hash(5, 0, 0, 0));
 
     private final SharedCertificates shared = new SharedCertificates();
+    private final List<Peer.Node> forgers = new ArrayList<>();
     private int checks;
     private final SigningDomain domain = new SigningDomain(new Hash(1, 0, 0, 0), new ForwardingScheme(Ed25519.SCHEME) {
         @Override
@@ -43,8 +46,8 @@ class ResultTallyTest {
 
     @Test
     void theBanksOfAProcessCheckACertificateOnce() {
-        var one = new ResultTally<Commit>(domain, COMMITTEE, shared);
-        var other = new ResultTally<Commit>(domain, COMMITTEE, shared);
+        var one = new ResultTally<Commit>(domain, COMMITTEE, shared, forgers::add);
+        var other = new ResultTally<Commit>(domain, COMMITTEE, shared, forgers::add);
         for (int seat = 0; seat < 2; seat++) {
             assertNull(one.add(signed(seat, seat)));
             assertNull(other.add(signed(seat, seat)));
@@ -60,9 +63,10 @@ class ResultTallyTest {
 
     @Test
     void neitherAForgeryNorARepeatCounts() {
-        var tally = new ResultTally<Commit>(domain, COMMITTEE, shared);
+        var tally = new ResultTally<Commit>(domain, COMMITTEE, shared, forgers::add);
         for (var each : List.of(signed(0, 4), signed(1, 1), signed(1, 1), signed(2, 2))) assertNull(tally.add(each));
         assertNull(shared.of(RESULT, domain, COMMITTEE));
+        assertEquals(List.of(new Peer.Node("core-0")), forgers);
 
         Certificate<Commit> made = tally.add(signed(3, 3));
 
@@ -75,7 +79,7 @@ class ResultTallyTest {
         assertFalse(shared.check(new Certificate<>(RESULT, List.of()), domain, COMMITTEE));
         assertNull(shared.of(RESULT, domain, COMMITTEE));
 
-        var tally = new ResultTally<Commit>(domain, COMMITTEE, shared);
+        var tally = new ResultTally<Commit>(domain, COMMITTEE, shared, forgers::add);
         for (int seat = 0; seat < 3; seat++) tally.add(signed(seat, seat));
 
         assertNotNull(shared.of(RESULT, domain, committeeFrom(0)));
