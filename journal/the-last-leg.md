@@ -28,6 +28,9 @@ Each row has 4,000 samples. The payer's status has a median of 35.4 and a p99 of
 
 I had expected most from the quickest standby. But the simulator's roster names no sites, so there a standby may follow a distant member, and one site has no standby. That row is therefore a little unfair.
 
+On real processes it showed much less, while the gateways still napped between pages. With four members, eight banks and 2,500 payments a second, the median credit came 50 ms after the median status in one run.
+Four runs of other builds without this change had 56 to 61.
+
 A member takes its proof when it has executed a final block, and answers when the certificate comes, a trip later. So it paces its readers by itself, and needs no timer.
 
 | Not built | Why |
