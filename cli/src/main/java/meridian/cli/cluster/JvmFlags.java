@@ -55,6 +55,11 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
     /// compilers wait for a core behind all its other threads, and that keeps it overloaded.
     private static final String EARLY_COMPILING = "-XX:CompileThresholdScaling=0.25";
 
+    /// Threads share the CPU evenly, so a lone compiler gets a tenth of a gateway that is overloaded, and is busy for a
+    /// minute. The JVM starts the others only while much waits to be compiled.
+    /// See `journal/three-times-the-load.md`.
+    private static final int COMPILERS_OF_A_GATEWAY = 9;
+
     /// A restart hashes and unpacks hundreds of megabytes, ten times slower until these methods are optimised. So they
     /// are exempt from [LateOptimising], and a thread that needs the innermost leaves its CPU to the compiler.
     private static final List<String> HASHING_FIRST = Stream.of(
@@ -185,7 +190,8 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
                     case WATCHER -> compact();
                 });
         int cores = Math.min(machine.cores(), kind == ProcessKind.WATCHER ? watcherCores() : 8);
-        flags.addAll(List.of("-XX:ActiveProcessorCount=" + cores, "-XX:CICompilerCount=2"));
+        int compilers = kind == ProcessKind.GATEWAY ? COMPILERS_OF_A_GATEWAY : 2;
+        flags.addAll(List.of("-XX:ActiveProcessorCount=" + cores, "-XX:CICompilerCount=" + compilers));
         flags.addAll(kind == ProcessKind.WATCHER ? LATE_COMPILING : CHEAP_COMPILING);
         if (IS_LINUX) flags.add(TRIM_REGULARLY);
         if (IS_LINUX && kind != ProcessKind.WATCHER) {

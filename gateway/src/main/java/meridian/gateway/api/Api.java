@@ -232,7 +232,7 @@ public final class Api {
     /// Adds a route for the scope `pay` that waits for another bank. Its waits show no overload, so they must not have
     /// transfers refused, or hold the place of a read.
     void addPatient(String method, String pattern, Set<String> parameters, Endpoint endpoint) {
-        Work work = method.equals("GET") ? Work.OTHER : Work.WRITE_OR_REPLY;
+        Work work = method.equals("GET") ? Work.POLL : Work.WRITE_OR_REPLY;
         route(method, pattern, List.of(Scope.PAY), parameters, false, (_, _) -> work, endpoint);
     }
 

@@ -34,6 +34,7 @@ import meridian.protocol.json.Json;
 import meridian.server.http.HttpError;
 import meridian.server.http.RepeatedRefusal;
 import meridian.server.http.Response;
+import meridian.server.process.LateOptimising;
 import meridian.transport.io.CoarseTimeouts;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -64,9 +65,10 @@ final class MessageRoutes {
 
     private static CompletionStage<Response> send(Call call) {
         if (call.request().isOverloaded()) {
+            LateOptimising.hurry();
             OpenBodies open = call.tenant().openBodies();
             if (isNewWork(call.request().body(), open))
-                return completedFuture(call.request().refuse(OVERLOADED, body -> isNewCall(body, open)));
+                return completedFuture(call.request().refuse(OVERLOADED, body -> isNewWork(body, open)));
         }
         Posted posted =
                 Pacs008.readAndKeep(call.request().body(), call.request().header("Content-Type"), MAX_TRANSACTIONS);
@@ -85,11 +87,6 @@ final class MessageRoutes {
                                         message, call.tenant().name())));
             case VERDICT -> judge(call, atMost(MAX_TRANSACTIONS, allIn(posted, SystemVerdict::allIn)));
         };
-    }
-
-    /// For a call that its connection may refuse by itself. Left uncounted, an overload would end the beat.
-    private static boolean isNewCall(byte[] body, OpenBodies open) {
-        return isNewWork(body, open);
     }
 
     /// A verdict ends work that was let in, so refusing it would turn an overload into time-outs.

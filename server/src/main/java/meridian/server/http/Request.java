@@ -30,6 +30,7 @@ public final class Request {
     private Work work = Work.OTHER;
     private volatile boolean isTurnedAway;
     private boolean isOverloaded;
+    private boolean mustBeReply;
     private volatile RepeatedRefusal.@Nullable Offer offer;
     private @Nullable CompletionStage<?> taking;
     private int copiesOfBody;
@@ -171,6 +172,17 @@ public final class Request {
 
     RepeatedRefusal.@Nullable Offer refusalOnOffer() {
         return offer;
+    }
+
+    /// Its connection is one of those that are kept for [replies][Work#mayReply].
+    void takeOnlyAsReply() {
+        mustBeReply = true;
+        isOverloaded = true;
+    }
+
+    /// Whether its handler has found it to be new work, on a connection that is not for that.
+    boolean isOnTheWrongConnection() {
+        return mustBeReply && offer != null;
     }
 
     void setOverloaded() {

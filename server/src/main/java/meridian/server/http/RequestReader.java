@@ -66,6 +66,9 @@ final class RequestReader extends SimpleChannelInboundHandler<Object> {
     /// Whose connection it is: the first party that showed a token on it, and its reader if that was for a read.
     private final List<Party> owners = new ArrayList<>(2);
 
+    /// What it is charged to while it has no owner, and carries only [replies][Work#mayReply].
+    private @Nullable Quota lender;
+
     /// Who is charged for the latest request.
     private Party party;
 
@@ -123,6 +126,7 @@ final class RequestReader extends SimpleChannelInboundHandler<Object> {
             chargeHeld(0);
             if (owners.isEmpty()) lobby.leave(channel);
             owners.forEach(owner -> owner.connections().giveBack(1));
+            endLoan();
         });
     }
 
@@ -237,25 +241,28 @@ final class RequestReader extends SimpleChannelInboundHandler<Object> {
         party = shares.of(named);
         boolean isKnown = shares.isKnown(party);
         boolean isFirst = isKnown && owners.isEmpty();
+        boolean isFresh = isFirst && lender == null;
         boolean lacksConnection = isFirst && !tryTakeConnection();
         if (lacksConnection) manner = manner.last();
         Routes.Handler handler = routes.admit(request);
         if (request.work() == Work.OPERATING) party = shares.operatorOf(party);
-        if (lacksConnection) takeConnection();
+        boolean isOnLoan = lacksConnection && request.work().mayReply() && tryBorrowConnection();
+        if (isOnLoan) request.takeOnlyAsReply();
+        else if (lacksConnection) takeConnection();
         if (isKnown && request.work() == Work.READ) {
             party = shares.readerOf(party);
             if (isFirst) takeConnection();
         }
-        if (isFirst) Departure.requireFresh(channel, request.timeLimit());
+        if (isFresh) Departure.requireFresh(channel, request.timeLimit());
         var exchange = new Exchange(request, handler, party, limits.bodyBytes());
         current = exchange;
         exchange.makeRoom(length);
         exchange.passDoor(channel, length, freeNanos());
         if (isKnown) exchange.chargeOverhead();
         else countUncharged();
-        holdsBackTheNext |= exchange.isCostly();
+        holdsBackTheNext |= exchange.isCostly() || isOnLoan;
         if (exchange.isCostly()) channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BYTES);
-        if (!lacksConnection) manner = asked;
+        if (!lacksConnection || isOnLoan) manner = asked;
         return exchange;
     }
 
@@ -273,7 +280,22 @@ final class RequestReader extends SimpleChannelInboundHandler<Object> {
         if (!party.connections().tryTake(1)) return false;
         owners.add(party);
         lobby.leave(channel);
+        endLoan();
         return true;
+    }
+
+    private boolean tryBorrowConnection() {
+        if (lender != null) return true;
+        Quota spare = shares.connectionsForReplies(party);
+        if (!spare.tryTake(1)) return false;
+        lender = spare;
+        lobby.leave(channel);
+        return true;
+    }
+
+    private void endLoan() {
+        if (lender != null) lender.giveBack(1);
+        lender = null;
     }
 
     private void dispatch(Exchange exchange) {

@@ -147,7 +147,13 @@ final class ResponseWriter {
 
     private void fill(Slot slot, Response response) {
         slot.response = response;
-        if (slot.exchange != null) slot.exchange.answered(response);
+        if (slot.exchange != null) {
+            slot.exchange.answered(response);
+            if (slot.exchange.request().isOnTheWrongConnection()) {
+                slot.manner = slot.manner.last();
+                requests.discardTheRest();
+            }
+        }
         sendReady();
     }
 

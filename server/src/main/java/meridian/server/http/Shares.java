@@ -29,16 +29,22 @@ final class Shares {
     /// Used only while their party can open no other.
     private static final int OPERATORS_CONNECTIONS = 2;
 
+    /// The most that a party has for [replies][Work#mayReply] beyond its share.
+    private static final int REPLY_CONNECTIONS = 512;
+
     private final Map<String, Party> parties = new HashMap<>();
     private final Map<Party, Party> readers = new HashMap<>();
     private final Map<Party, Party> operators = new HashMap<>();
+    private final Map<Party, Quota> forReplies = new HashMap<>();
     private final Map<EventLoop, ReadQueue> readQueues = new ConcurrentHashMap<>();
     private final Party strangers;
     private final int lobbySeats;
     private final int connections;
+    private final int replyConnections;
     private final SocketLag lag;
 
-    /// Connections get at most half of `openFiles`, since the process needs the rest for its data and its peers.
+    /// Connections get at most half of `openFiles`, and a tenth for replies, since the process needs the rest for its
+    /// data and its peers.
     Shares(HttpLimits limits, Set<String> names, long openFiles) {
         int wantedLobby = Math.max(MIN_LOBBY, limits.connections() / 4);
         double scale = Math.min(1, openFiles / 2.0 / (limits.connections() + wantedLobby));
@@ -51,6 +57,7 @@ final class Shares {
                             + " HTTP connections in place of " + limits.connections());
         }
         int ownConnections = connections / 2 / Math.max(1, names.size());
+        replyConnections = Math.min(REPLY_CONNECTIONS, ownConnections / 2);
         var commonConnections = new AtomicLong(connections - (long) ownConnections * names.size());
         var commonBytes = new AtomicLong(limits.commonBytes());
         long ownBytes = (long) limits.bodyBytes() + Exchange.OVERHEAD_BYTES;
@@ -70,6 +77,7 @@ final class Shares {
                     threads("http-" + name, Integer.MAX_VALUE),
                     hall);
             parties.put(name, party);
+            forReplies.put(party, new Quota(replyConnections, nothing));
             readers.put(
                     party,
                     new Party(
@@ -130,6 +138,11 @@ final class Shares {
         return operators.getOrDefault(party, party);
     }
 
+    /// The connections that a party's [replies][Work#mayReply] may use while it can open no other.
+    Quota connectionsForReplies(Party party) {
+        return forReplies.getOrDefault(party, strangers.connections());
+    }
+
     ReadQueue readQueueOf(EventLoop thread) {
         return readQueues.computeIfAbsent(thread, _ -> new ReadQueue(thread, System::nanoTime));
     }
@@ -148,6 +161,6 @@ final class Shares {
     }
 
     int allConnections() {
-        return connections + lobbySeats;
+        return connections + replyConnections * parties.size() + lobbySeats;
     }
 }

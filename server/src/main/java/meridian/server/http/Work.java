@@ -7,6 +7,9 @@ public enum Work {
     /// It may be what ends an overload, so it has a little memory and a few connections apart from its party's others.
     OPERATING,
 
+    /// It fetches what other parties' writes wait for. It is like [#OTHER], but [may reply][#mayReply].
+    POLL,
+
     /// It passes its party's [Door], and counts there until it has its answer.
     WRITE,
 
@@ -25,6 +28,11 @@ public enum Work {
     READ;
 
     boolean isWrite() {
-        return this != OTHER && this != OPERATING && this != READ;
+        return this != OTHER && this != OPERATING && this != POLL && this != READ;
+    }
+
+    /// Whether it may be what ends open work. A party has connections for that which its new work cannot fill.
+    boolean mayReply() {
+        return this == POLL || this == WRITE_OR_REPLY;
     }
 }

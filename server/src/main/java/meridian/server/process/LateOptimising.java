@@ -1,9 +1,10 @@
 package meridian.server.process;
 
 import java.lang.System.Logger.Level;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 
 /// Keeps the optimising compiler to the hottest code while a process starts. At its usual thresholds it takes a fifth
 /// of a shared host after a blackout, much of it for code that never runs again. Higher ones for good would leave code
@@ -14,6 +15,8 @@ public final class LateOptimising {
     private static final System.Logger LOG = System.getLogger(LateOptimising.class.getName());
     private static final long START_SECONDS = 20;
     private static final long FACTOR = 20;
+    private static final long HASTE = 4;
+    private static final CountDownLatch NEED = new CountDownLatch(1);
 
     private record Threshold(String flag, long usual) {
         long raised() {
@@ -36,15 +39,21 @@ public final class LateOptimising {
         return flags;
     }
 
+    /// The process is short of CPU for work that will go on. If it is still starting, its code is now optimised sooner
+    /// than usual. Any thread may call it, however often.
+    public static void hurry() {
+        NEED.countDown();
+    }
+
     /// Does nothing without the [#flags]. A threshold that the operator has set otherwise stays.
     static void start() {
         Long seconds = Long.getLong(SECONDS);
         if (seconds == null) return;
         Thread.ofPlatform().name("late-optimising").daemon().start(() -> {
             try {
-                Thread.sleep(Duration.ofSeconds(seconds));
+                long haste = NEED.await(seconds, TimeUnit.SECONDS) ? HASTE : 1;
                 var numbers = new JvmNumbers();
-                for (Threshold each : THRESHOLDS) numbers.replace(each.flag(), each.raised(), each.usual());
+                for (Threshold each : THRESHOLDS) numbers.replace(each.flag(), each.raised(), each.usual() / haste);
             } catch (InterruptedException | RuntimeException e) {
                 LOG.log(Level.WARNING, "the optimising compiler stays late, so early waits may be longer: " + e);
             }

@@ -22,6 +22,7 @@ class LateOptimisingTest {
         public static void main(String[] arguments) throws InterruptedException {
             printThresholds();
             LateOptimising.start();
+            if (Boolean.getBoolean("hurry")) LateOptimising.hurry();
             for (Thread thread : Thread.getAllStackTraces().keySet()) {
                 if (thread.getName().equals("late-optimising")) thread.join();
             }
@@ -51,6 +52,13 @@ class LateOptimisingTest {
         List<String> seen = thresholds(endingAtOnce("-XX:Tier4InvocationThreshold=7777"));
 
         assertEquals("[7777, 600, 15000, 40000]", seen.getLast());
+    }
+
+    @Test
+    void aProcessThatIsShortOfCpuOptimisesSoonerThanUsual() throws Exception {
+        List<String> seen = thresholds(endingAtOnce("-D" + LateOptimising.SECONDS + "=3600", "-Dhurry=true"));
+
+        assertEquals("[1250, 150, 3750, 10000]", seen.getLast());
     }
 
     private static List<String> endingAtOnce(String... more) {
