@@ -51,9 +51,9 @@ A hop inside a site is free, so a lucky payment can be quicker. The limit of the
 | At 100 | 20, 50, 50 | 18, 52, 102 | 38, 89, 137 | | |
 
 The phases count only payments that were paid. At 100 a second the offer and the status are at their limits, and **the credit comes 50 ms after the status,** since the payee reads it from its feed.
-All that load adds is spent in the gateways: the members' stages are within 4 ms of these at every rate.
+All that load adds is spent in the gateways: the members' stages are the same within 5 ms at every rate.
 
-A transfer's mean of 45 ms has these parts: 4 in the bank's gateway and its caller, 15 on the trip that no member sees, 11 in the pool until a proposal names it, 3 to vote and execute, and 12 for the other members' votes.
+A transfer's mean of 45 ms has these parts: 4 in the bank's gateway and its caller, 15 on the trip that no member sees, 11 in the pool until a proposal names it, 3 to vote and execute, and 11 for the other members' votes.
 
 At the start, half of the machines served after 5.6 s, 90% after 11.1 s and the last after 17.7 s. The last five were the watchers', where eight processes load the state at once.
 Under 60,000 transfers, the audit of the median watchers' machine was 214 ms behind and the last one's 252, and no watcher was ever over 657 ms behind.
