@@ -8,7 +8,7 @@ At 10,000 payments by message a second, with TLS, the package `server.http` had 
 
 | Change | Before | After |
 |---|---|---|
-| A connection remembers its last head that had a body (`KnownHead`). A request that differs only in its length, and has come whole, is not decoded again, and its token is not hashed again. Its route's guard and all limits still see it | Decoding and `Request`: 1.3% of the CPU and 1.5% of the garbage | About 0.4% of the CPU |
+| A connection remembers its last head that had a body (`KnownHead`). A request that differs only in its length, and has come whole, is not decoded again, and its token is not hashed again. Its route's guard and all limits still see it | Decoding and `Request`: 1.3% of the CPU and 1.5% of the garbage | Under 0.5% of the CPU |
 | An answer's head is written as text, into one buffer with its body (`ResponseHead`). Netty's encoder had made a table of headers, two buffers and a promise that joined them | 0.9% of the CPU and 1.1% of the garbage | 0.5% and 0.6% |
 | What TLS reads is copied to the heap first. For a buffer outside it, the JDK's cipher makes two new arrays for each record | 3.5% of the garbage | 0.8%. The copy takes 0.4% of the CPU, and decrypting is hardly cheaper, so only the collector gains |
 | JSON is made in a buffer that its thread keeps | 3.4% of the garbage | 2.2% |
@@ -16,7 +16,12 @@ At 10,000 payments by message a second, with TLS, the package `server.http` had 
 
 Together, the package fell to 10.3% of the CPU and 7.4% of the garbage, while other changes made the whole smaller or dearer. Without the sending, TLS and `TCP_INFO`, it fell from 3.8% to 2.8%. Nothing was timed by itself.
 
-XFER
+Bare transfers over HTTP were run at 20,000 a second without TLS, for 10 s after 25 s of warming up, on eight cores of a crowded machine. The runs went old, new, new, old. The new build also has the other changes of this release to the gateway. No difference shows through the noise.
+
+| Build | The gateway's cores | Median, ms | p99, ms |
+|---|---|---|---|
+| 7063c0e9 | 1.45 and 1.08 | 11.5 and 24.8 | 24 and 503 |
+| New | 1.35 and 1.24 | 13.2 and 9.7 | 33 and 22 |
 
 ## What is left
 

@@ -130,6 +130,8 @@ These were tried and not kept.
 
 ### The drill on two cores
 
+[Later runs](three-times-the-load.md) found two more causes.
+
 **The 80% is still not shown.** No answer was wrong in any run.
 
 | Machine | Build | Capacity found | Cold | Warm | The light load of 300 a second |

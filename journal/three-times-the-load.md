@@ -4,18 +4,31 @@
 
 Offered three times its capacity of messages, a gateway should certify 80% of that capacity, warm or cold. It had [certified about 75% and 40%](message-windows.md#three-times-the-capacity), and the drill `message-overload` had never passed. The suspect was the cost of refusals.
 
-All runs here had eight cores of a 32-core virtual machine, whose other cores were busy with builds, at a load of 45 to 100. **The same build's rate varied by a third from one minute to the next,** so only large differences mean anything. Each figure is of one run, and no answer was wrong in any.
+All runs here had eight cores of a 32-core virtual machine, whose other cores were busy with builds, at a load of 45 to 160. **The same build's rate varied by a third from one minute to the next,** so only large differences mean anything. Each figure is of one run, and no answer was wrong in any.
 
 ## The drill
 
-DRILL
+**It passed in one run of three, so the 80% is not yet shown to hold.** These are all the runs that were made.
+
+| Build | The gateway's cores | Capacity found | Cold | Warm | Result |
+|---|---|---|---|---|---|
+| 7063c0e9, before these changes | 2 | 804 | 69% | 86% | Failed |
+| With them, and without [the beat](beat.md) | 4, the drill's default | 3,888 | 91% | 98% | **Passed** |
+| The same | 2 | 904 | 71% | 61% | Failed |
+| The same | 4 | 1,782 | 215% | 66% | Failed |
+
+The run that passed was lucky in its capacity: under the overload, its best 4 s served about 5,900 a second.
+
+In the last run the machine's load rose to 159. Its cold gateway certified 3,830 a second, which is twice the capacity that had been found a minute earlier. The warm one then fell from about 2,200 to 600. The likely cause is the machine, but that was not measured, so **a fault that shows only after a minute or two is not ruled out.** The drill needs repeating on an idle machine.
+
+On two cores the gateway has the sandbox's flags, with no optimising compiler, so the change to the compilers does not reach it. Its capacity of 904 comes from a span in which one second released a pile of 2,327, and its usual rate there was about 550. Its warm overload served 551 a second, where the older build's had served 690. Whether noise or the loss of the beat did that is not known.
 
 ## What was changed
 
 | Change | Why | Its gain by itself |
 |---|---|---|
-| Polls and verdicts have [connections that payments cannot fill](bugs/payments-took-every-connection.md) | Refused payers kept the bank's whole share, so its payee's verdicts got 429 | At 9,000 a second, the p99 from a verdict to its status fell from 4,227 ms to 365. Payments that ended in `payee_silent` fell from 7,824 to 3,565, while those certified rose from 1,851 a second to 2,693. The first of these runs also had the rule on later steps below |
-| A gateway on a shared host may start nine compiler threads, in place of two. Once it refuses a message during its start, it ends [`LateOptimising`](ten-seconds.md) and sets the optimising compiler's thresholds to a quarter of the usual ones | Its hot code takes about 17 CPU-seconds to compile. One thread among ten busy ones got 0.3 cores, and was held back for the first 20 s | A new gateway reached its warm rate after 30 s before, and after 11 s with these |
+| Polls and verdicts have [connections that payments cannot fill](bugs/payments-took-every-connection.md) | Refused payers kept the bank's whole share, so its payee's verdicts got 429 | At 9,000 a second, the p99 from a verdict to its status fell from 4,227 ms to 365. Payments that ended in `payee_silent` fell from 7,824 to 3,565, while those certified rose from 1,851 a second to 2,693. The first of these runs also had the rule on later steps below, and still had the beat, so not all of the higher rate is this change's |
+| A gateway on a shared host may start nine compiler threads, in place of two. Once it refuses a message during its start, it ends [`LateOptimising`](ten-seconds.md) and sets the optimising compiler's thresholds to a quarter of the usual ones | Its hot code takes about 17 CPU-seconds to compile. One thread among ten busy ones got 0.3 cores, and was held back for the first 20 s | A new gateway reached its warm rate after 30 s before, and after 11 s with these. The two builds also differ in their threads |
 | [A repeated head is decoded once](cost-of-a-call.md) | A refusal's shortcut had needed two refusals on the connection first, and calls that were let in never used it | Not seen through the noise. Reading and refusing took about 11% of two cores before and 7% after, by their profiles |
 
 A restart after a blackout is as it was, unless the gateway is overloaded with messages. The further compiler threads start only while much waits to be compiled. What they cost such a restart was not measured.
