@@ -266,7 +266,8 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
             flags.addAll(COMPILE_RARE_BRANCHES);
             flags.add("-Dmeridian.practise=true");
         }
-        if (kind == ProcessKind.GATEWAY) flags.add(EARLY_COMPILING);
+        if (kind == ProcessKind.GATEWAY)
+            flags.addAll(List.of(EARLY_COMPILING, "-XX:CICompilerCount=" + COMPILERS_OF_A_GATEWAY));
         if (IS_LINUX && kind == ProcessKind.GATEWAY) flags.add(TRIM_REGULARLY);
         return flags;
     }

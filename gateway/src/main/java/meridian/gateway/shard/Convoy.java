@@ -9,8 +9,8 @@ import meridian.protocol.port.Loop;
 /// same for all banks. Each then signs one batch, and they share a few blocks. Every node and gateway pays for each
 /// batch and each block, however little is in it: see `journal/hand-overs.md`. It belongs to one loop.
 public final class Convoy<T> {
-    /// So many of the loop's ticks are a multiple of that on which batches are signed.
-    private static final int TICKS = 4;
+    /// A multiple of the loop's ticks, and of that on which batches are signed.
+    private static final long PERIOD_NANOS = 72_000_000;
 
     private final Loop loop;
     private final Consumer<List<T>> send;
@@ -25,9 +25,8 @@ public final class Convoy<T> {
     /// False if the process gathers no work, and the caller is to send it at once.
     public boolean holds(T write) {
         if (held.isEmpty()) {
-            long tickNanos = loop.busyTickNanos();
-            if (tickNanos == 0) return false;
-            loop.after(loop.untilTick(TICKS * tickNanos), this::leave);
+            if (!loop.gathersWork()) return false;
+            loop.after(loop.untilTick(PERIOD_NANOS), this::leave);
         }
         return held.add(write);
     }

@@ -13,7 +13,7 @@ final class Gathering {
     static final int MANY_JOBS_A_SECOND = 2000;
 
     private static final double BUSY = 0.5;
-    private static final double NEARLY_FULL = 0.8;
+    private static final double NEARLY_FULL = 0.75;
     private static final long TICK_NANOS = Duration.ofMillis(12).toNanos();
 
     private final DoubleSupplier busyPart;

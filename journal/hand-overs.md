@@ -1,0 +1,1 @@
+# A thread wakes only for work that would wait
