@@ -53,6 +53,7 @@ import meridian.server.objects.StoreSettings;
 import meridian.server.process.Resources;
 import meridian.server.process.SettingsFile;
 import meridian.transport.io.IoThreads;
+import meridian.transport.loop.Crew;
 import meridian.transport.process.FolderLock;
 import meridian.transport.process.KeyFile;
 import meridian.transport.process.StartupException;
@@ -146,8 +147,8 @@ public final class GatewayProcess implements AutoCloseable {
         var api = new Api(settings.http().isLoopback(), metrics, live.holders());
         api.showFloors(settings.floors());
         api.warmsWhile(() -> isRehearsalDue && isIdle());
-        var threads = resources.add(
-                IoThreads.finishingFirst("http", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8)));
+        var threads = resources.add(IoThreads.finishingFirst(
+                "http", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8), Crew.OF_PROCESS::restNanos));
         var host = resources.add(new GatewayHost());
         budget = host.budget();
         var http = resources.add(new HttpServer(threads, settings.http(), LIMITS.within(budget), api.routes()));

@@ -94,7 +94,7 @@ class ColdBurstTest {
                 return Response.text(200, "text/plain", "");
             });
         });
-        IoThreads finishing = resources.add(IoThreads.finishingFirst("finishing", 1));
+        IoThreads finishing = resources.add(IoThreads.finishingFirst("finishing", 1, () -> 0));
         HttpServer server = serve(finishing, routes, burst / 8);
 
         var starved = new CompletableFuture<Void>();

@@ -21,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import meridian.transport.process.StartupException;
 
 /// A pool of socket threads, on epoll where the platform has it. Any number of networks may share one.
@@ -48,8 +49,12 @@ public final class IoThreads implements AutoCloseable {
     /// few sockets, so it finishes what it has begun, and the rest wait unread in the order of their arrival. If
     /// it began all that are ready, then short of CPU it would finish none in time. See
     /// `journal/bugs/long-wait-in-an-upgrade.md`.
-    public static IoThreads finishingFirst(String name, int count) {
-        return new IoThreads(name, threads(name, count, handlers(SOCKETS_IN_A_SHORT_ROUND)));
+    ///
+    /// @param restNanos for how long a thread that has run out of work rests just now
+    public static IoThreads finishingFirst(String name, int count, LongSupplier restNanos) {
+        IoHandlerFactory shortRounds = handlers(SOCKETS_IN_A_SHORT_ROUND);
+        return new IoThreads(
+                name, threads(name, count, thread -> new RestingHandler(shortRounds.newHandler(thread), restNanos)));
     }
 
     private static EventLoopGroup threads(String name, int count, IoHandlerFactory handlers) {

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 /// The threads on which a gateway process's [PoolLoop]s take their turns. See `journal/hand-overs.md`.
 ///
 /// A payment passes a dozen loops, and waking a thread for each costs more than the work. So a job wakes a thread only
-/// if none is at work, or if jobs have waited for longer than its patience, be it behind one that hangs. No thread
-/// rests while there is a job, so work gathers only as far as the threads are behind. Any thread may call it.
+/// if none is at work, or if jobs have waited for longer than its patience, be it behind one that hangs. So work
+/// gathers only as far as the threads are behind, unless the host is nearly full: see [Gathering]. Any thread may call
+/// it.
 public final class Crew implements Executor {
     public static final Crew OF_PROCESS = new Crew("pool", Duration.ofMillis(1), Gathering::busyPartOfHost);
 
@@ -66,8 +67,8 @@ public final class Crew implements Executor {
         synchronized (this) {
             jobs.add(new Job(job, now));
             count(now);
-            if (working > 0) {
-                setAlarm(now + patienceNanos);
+            if (working > 0 || restNanos() > 0) {
+                setAlarm(now + patienceNanos());
                 return;
             }
             working = 1;
@@ -87,6 +88,15 @@ public final class Crew implements Executor {
         return gathering.tickNanos();
     }
 
+    /// For how long a thread of this process that has run out of work should rest, before it looks for more.
+    public long restNanos() {
+        return gathering.restNanos();
+    }
+
+    private long patienceNanos() {
+        return Math.max(patienceNanos, restNanos() / 2);
+    }
+
     private void count(long now) {
         jobsSinceReview++;
         if (now - reviewedNanos < REVIEW_NANOS) return;
@@ -98,7 +108,7 @@ public final class Crew implements Executor {
 
     /// A wake-up that is nearly as early will do.
     private void setAlarm(long nanos) {
-        if (nanos >= alarmNanos - patienceNanos / 2) return;
+        if (nanos >= alarmNanos - patienceNanos() / 2) return;
         alarmNanos = nanos;
         if (clock.getState() == Thread.State.NEW) clock.start();
         else LockSupport.unpark(clock);
@@ -124,7 +134,7 @@ public final class Crew implements Executor {
         while (true) {
             takeDue().forEach(Runnable::run);
             for (int helpers = enlistHelpers(); helpers > 0; helpers--) threads.execute(work);
-            LockSupport.parkNanos(this, restNanos());
+            LockSupport.parkNanos(this, untilAlarm());
         }
     }
 
@@ -139,7 +149,8 @@ public final class Crew implements Executor {
         long now = now();
         int helpers = 0;
         for (Job job : jobs) {
-            if (now - job.sinceNanos < (helpers == 0 ? 1 : STALL) * patienceNanos) break;
+            long limitNanos = helpers > 0 ? STALL * patienceNanos : working > 0 ? patienceNanos() : 0;
+            if (now - job.sinceNanos < limitNanos) break;
             helpers++;
         }
         working += helpers;
@@ -147,9 +158,11 @@ public final class Crew implements Executor {
     }
 
     /// While threads are at work it looks once in each patience, and timers share those wake-ups.
-    private synchronized long restNanos() {
+    private synchronized long untilAlarm() {
         long now = now();
-        alarmNanos = working > 0 ? now + patienceNanos : timers.isEmpty() ? MAX_DELAY_NANOS : timers.element().dueNanos;
+        alarmNanos = working > 0 || !jobs.isEmpty()
+                ? now + patienceNanos()
+                : timers.isEmpty() ? MAX_DELAY_NANOS : timers.element().dueNanos;
         return alarmNanos - now;
     }
 

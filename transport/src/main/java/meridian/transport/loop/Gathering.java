@@ -13,7 +13,7 @@ final class Gathering {
     static final int MANY_JOBS_A_SECOND = 2000;
 
     private static final double BUSY = 0.5;
-    private static final double NEARLY_FULL = 0.75;
+    private static final double NEARLY_FULL = 0.7;
     private static final long TICK_NANOS = Duration.ofMillis(12).toNanos();
 
     private final DoubleSupplier busyPart;
@@ -35,6 +35,11 @@ final class Gathering {
     /// The shorter length divides the longer, so that processes with different ones still share ticks.
     long tickNanos() {
         return tickNanos;
+    }
+
+    /// For how long threads rest between rounds. It is zero unless the host is nearly full.
+    long restNanos() {
+        return tickNanos > TICK_NANOS ? TICK_NANOS / 2 : 0;
     }
 
     synchronized void review(double jobsPerSecond) {

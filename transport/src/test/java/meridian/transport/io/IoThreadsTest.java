@@ -31,7 +31,7 @@ class IoThreadsTest {
         var stalled = new CompletableFuture<Void>();
         var allHaveSent = new CompletableFuture<Void>();
         var callers = new ArrayList<Socket>();
-        try (var threads = IoThreads.finishingFirst("test", 1)) {
+        try (var threads = IoThreads.finishingFirst("test", 1, () -> 0)) {
             var server = threads.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), channel -> {
                 channel.pipeline().addLast(new TwoSteps());
                 accepted.countDown();

@@ -112,6 +112,24 @@ class CrewTest {
     }
 
     @Test
+    void whileItRestsEachJobStillRunsThoughTheOneBeforeHangs() throws Exception {
+        var released = new CompletableFuture<Void>();
+        try {
+            for (int i = 0; i < 20; i++) {
+                do {
+                    for (int job = 0; job < Gathering.MANY_JOBS_A_SECOND; job++) crew.execute(() -> {});
+                    Thread.sleep(20);
+                } while (crew.restNanos() == 0);
+                CompletableFuture.runAsync(() -> {}, crew).get(30, SECONDS);
+                crew.execute(released::join);
+                CompletableFuture.runAsync(() -> {}, crew).get(30, SECONDS);
+            }
+        } finally {
+            released.complete(null);
+        }
+    }
+
+    @Test
     void itsLoopsGatherWorkOnAFullHostOnlyWhileItHasManyJobs() throws Exception {
         var loop = new PoolLoop(crew);
         while (!loop.gathersWork()) {

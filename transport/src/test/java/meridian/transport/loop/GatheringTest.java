@@ -23,9 +23,17 @@ class GatheringTest {
 
     @Test
     void itGrowsAsTheCoresFillAndEndsOnceTheyAreIdle() {
-        assertEquals(12, millisAfter(10, MANY, 0.7));
+        assertEquals(12, millisAfter(10, MANY, 0.65));
         assertEquals(24, millisAfter(10, MANY, 0.95));
         assertEquals(0, millisAfter(10, MANY, 0.1));
+    }
+
+    @Test
+    void threadsRestOnlyOnAHostThatIsNearlyFull() {
+        assertEquals(12, millisAfter(10, MANY, 0.65));
+        assertEquals(0, gathering.restNanos());
+        assertEquals(24, millisAfter(10, MANY, 0.95));
+        assertEquals(Duration.ofMillis(6).toNanos(), gathering.restNanos());
     }
 
     @Test
@@ -37,7 +45,7 @@ class GatheringTest {
     @Test
     void itStaysAsItIsWhereTheLoadIsNotKnown() {
         assertEquals(0, millisAfter(10, MANY, -1));
-        assertEquals(12, millisAfter(10, MANY, 0.7));
+        assertEquals(12, millisAfter(10, MANY, 0.65));
         assertEquals(12, millisAfter(10, MANY, Double.NaN));
     }
 
