@@ -180,7 +180,7 @@ The notes on [bugs](bugs/README.md) have their own index.
 
 - [beat](beat.md): A busy gateway works to a beat.
 - [cold-messages](cold-messages.md): Why new gateways refused messages.
-- [cost-of-xml](cost-of-xml.md): The cost of reading a message.
+- [cost-of-xml](cost-of-xml.md): The cost of reading and writing messages.
 - [courier-and-followups](courier-and-followups.md): The courier, returns and status requests as state machines.
 - [engine](engine.md): One engine for payments by message.
 - [figures-of-6.0.0-on-machines](figures-of-6.0.0-on-machines.md): The figures of 6.0.0 on separate machines.
@@ -227,6 +227,19 @@ The notes on [bugs](bugs/README.md) have their own index.
 - [transfers-after-the-fixes](transfers-after-the-fixes.md): Bare transfers after the fixes of the preview.
 - [verdicts-at-twins](verdicts-at-twins.md): One verdict at all of a bank's gateways.
 - [what-the-inbox-owes](what-the-inbox-owes.md): What the inbox owes.
+
+## The speed of messages
+
+- [where-the-time-goes](where-the-time-goes.md): Where the time goes.
+- [limits-of-messages](limits-of-messages.md): The limits of payments by message.
+- [hand-overs](hand-overs.md): A thread wakes only for work that would wait.
+- [cost-of-a-bank](cost-of-a-bank.md): What a gateway pays for each block, and for time alone.
+- [cost-of-a-call](cost-of-a-call.md): What a call over HTTP costs.
+- [cost-of-a-frame](cost-of-a-frame.md): What a frame of letters costs.
+- [fresh-payment](fresh-payment.md): The common path of a fresh payment.
+- [plain-chunks](plain-chunks.md): What a payment by message costs in the gateway's store.
+- [the-last-leg](the-last-leg.md): The last leg of a payment by message.
+- [three-times-the-load](three-times-the-load.md): Three times the load, warm and cold.
 
 ## Earlier figures
 

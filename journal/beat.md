@@ -1,5 +1,7 @@
 # A busy gateway works to a beat
 
+[A later design](hand-overs.md) has replaced the beat.
+
 ## The problem
 
 `sites reference --via messages --rate 10000 --fault kill` served half of its load on one machine of 32 cores, with [2.5 to 2.9 ms of gateways' CPU](message-benchmark.md#the-new-engine-at-10000-a-second) for a payment.

@@ -1,5 +1,7 @@
 # The beat goes by how busy the host is
 
+[A later design](hand-overs.md) has replaced the beat.
+
 ## The problem
 
 With [the beat](beat.md), `sites reference --via messages --rate 10000 --fault kill` filled all 27 cores that its machine gives, and its worst p99 was 20 s. A gateway took 1.47 ms for a payment, and the goal is 0.3.

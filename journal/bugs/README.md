@@ -685,3 +685,12 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [unknown-agent-rejects-a-return](unknown-agent-rejects-a-return.md): An unknown agent rejected a return for good.
 - [unsigned-list-gives-a-mark](unsigned-list-gives-a-mark.md): A gateway took its mark from a list that nobody had signed.
 - [upgrade-forgets-every-credit](upgrade-forgets-every-credit.md): A gateway that came from the preview forgot every credit.
+
+## Found in the work on speed
+
+- [a-file-for-each-backup](a-file-for-each-backup.md): Each backup left the mirror one more open file.
+- [gateway-under-unknown-rules](gateway-under-unknown-rules.md): A gateway wrote under rules that it did not know.
+- [index-lacks-rejections](index-lacks-rejections.md): An upgraded index lacked the names of rejections.
+- [letters-lost-at-a-swap](letters-lost-at-a-swap.md): A standby that took a seat dropped the letters that it was carrying.
+- [page-of-credits-looked-up-again](page-of-credits-looked-up-again.md): An overloaded gateway looked the same credits up again and again.
+- [payments-took-every-connection](payments-took-every-connection.md): Payments took every connection, and verdicts got none.

@@ -15,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IoThreadsTest {
     private static final int CALLERS = 100;
@@ -24,14 +25,15 @@ class IoThreadsTest {
     private final AtomicInteger open = new AtomicInteger();
     private final AtomicInteger mostOpen = new AtomicInteger();
 
-    @Test
-    void aThreadThatHasFallenBehindFinishesWhatItHasBegunBeforeItBeginsMore() throws Exception {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 6_000_000})
+    void aThreadThatHasFallenBehindFinishesWhatItHasBegunBeforeItBeginsMore(long restNanos) throws Exception {
         assumeTrue(Epoll.isAvailable());
         var accepted = new CountDownLatch(CALLERS);
         var stalled = new CompletableFuture<Void>();
         var allHaveSent = new CompletableFuture<Void>();
         var callers = new ArrayList<Socket>();
-        try (var threads = IoThreads.finishingFirst("test", 1, () -> 0)) {
+        try (var threads = IoThreads.finishingFirst("test", 1, () -> restNanos)) {
             var server = threads.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), channel -> {
                 channel.pipeline().addLast(new TwoSteps());
                 accepted.countDown();
