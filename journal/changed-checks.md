@@ -57,3 +57,28 @@ The first four were tightened after this reading.
 | Names that depend on the directory | A rejection for an unknown debtor cannot take the name that has the debtor's account. A copy with no UETR that also gives its agent by another kind of identifier may then pay. This was not run |
 | The text that the record keeps | It lacks the flag and the neighbours of its message. So the closing of a lost offer can release a flagged copy whose original has paid, or hold a payment for good as the copy of its neighbour. Real processes showed both |
 | Progress | The model does not ask that some text ever gets a final status |
+
+## After the work on the speed of messages
+
+This part compares the tests that changed after `7063c0e9` with their former selves, again by reading, and by someone who wrote none of them.
+
+```sh
+git diff 7063c0e9 --diff-filter=MD -- '*/test/*' scripts/mutants testkit/src/main
+```
+
+No check of money, durability or an answer was eased. One check was lost with its class, and has been put back.
+
+| Check | Verdict |
+|---|---|
+| `BeatPoolTest`, now `CrewTest`: loops that hang, a task that throws, the order of tasks and timers | As strict. The first two have the same steps. The third posts 2,000 tasks, with pauses on both sides of the patience, where it crossed the beat's beginning and end |
+| `BeatPoolTest`, a thread for each job at once | Weaker by design, since a job now waits for the patience. It has 200 jobs where it had 3, and a new case shows that a chain of jobs waits for no clock |
+| `BeatPoolTest`, a socket that moves to the pool and closes there | No socket moves any more, and `SharedThreadsTest` serves one beside loops that hang. But the closing of a `RelievedEventLoop`'s sockets had lost its check. `SharedThreadsTest.aThreadThatEndsClosesItsSockets` restores it |
+| `BeatPoolTest`, fewer calls where CPU is short | That rule is gone. `CrewTest` and `GatheringTest` check both sides of the one threshold that replaced it |
+| `BeatLengthTest`, now `GatheringTest` | As strict on growth, decay and an unknown load, with exact lengths. "One busy moment does not make it long" has no heir. It still holds, since one full reading gives 12 ms and not 24 |
+| `PostOfficeTest` | The old case asked for [the bug](bugs/letters-lost-at-a-swap.md): that a standby drops letters as soon as it has a seat or is behind. Three cases replace it. They keep each old bound for the time after the notice, and also count the answers. The way from standby to behind to member is no longer walked |
+| `DoorTest` | Stricter. The handler may run once for six refusals, where it ran twice |
+| `SharedFateApiTest` | Stricter. A known bug became a plain assertion, and has one more |
+| `DeciderTest`, `LostElementsTest`, `ShortForms`, `MirrorTest`, `HungStoreTest`, the mutant `six-votes-make-a-certificate` | The same checks through new names |
+| `TranslatorTest`, `LongHistoryTest`, `OpenIdsTest` and all others | They only gain assertions or cases |
+
+No test shows that `Crew` adds one thread at a time for the first 40 ms of a wait and one for each job after that. Either alone would pass.

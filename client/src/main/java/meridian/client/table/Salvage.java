@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -47,16 +48,19 @@ record Salvage(Path store) {
     /// Call it before the store is opened. If its list of files is cut short, RocksDB deletes the tables that it has
     /// forgotten, and reports nothing. With the list of another copy it may do the same to a log. A log that is
     /// held is read twice, so that is done only if the folder has more than one log or list.
-    void holdFiles() throws IOException {
+    HeldTables holdFiles() throws IOException {
         boolean mayBeMixed = filesIn(store, "{MANIFEST-*,*.log}").size() > 2;
+        var tables = new HashMap<Path, Path>();
         for (Path file : filesIn(store, mayBeMixed ? "*.{sst,log}" : "*.sst")) {
             Path held = placeAside("", file);
+            if (file.toString().endsWith(".sst")) tables.put(file, held);
             try {
                 Files.createLink(held, file);
             } catch (IOException _) {
                 // It is held already, or its disk takes no link, which is no reason to leave the store closed.
             }
         }
+        return new HeldTables(tables, filesIn(store, "MANIFEST-*"), filesIn(store, "[0-9]*.log"));
     }
 
     /// Call it once the store has been opened, and before it is used.

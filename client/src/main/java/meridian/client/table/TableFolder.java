@@ -193,9 +193,11 @@ public final class TableFolder implements Tables.Source, AutoCloseable {
 
     private OpenTables openOrBeginAnew() throws IOException, RocksDBException {
         if (Files.notExists(folder)) SecretFiles.createFolder(folder);
-        salvage.holdFiles();
+        HeldTables held = salvage.holdFiles();
         try {
-            return openOwn();
+            OpenTables tables = openOwn();
+            held.releaseUnfinished();
+            return tables;
         } catch (RocksDBException e) {
             if (!DiskFaults.isDamage(e)) throw e;
             beginAnew(e);

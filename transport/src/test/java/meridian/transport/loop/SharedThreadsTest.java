@@ -56,6 +56,20 @@ class SharedThreadsTest {
     }
 
     @Test
+    void aThreadThatEndsClosesItsSockets() throws Exception {
+        try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            IoThreads.dialler(thread.eventLoop(), _ -> {})
+                    .connect(server.getLocalSocketAddress())
+                    .sync();
+            try (var peer = server.accept()) {
+                peer.setSoTimeout(30_000);
+                assertTrue(thread.eventLoop().shutdownGracefully(0, 2, SECONDS).await(30, SECONDS));
+                assertEquals(-1, peer.getInputStream().read());
+            }
+        }
+    }
+
+    @Test
     void unhurriedTasksRunInOrderBesideALoopThatAlwaysHasWork() throws Exception {
         var ran = new ArrayList<Integer>();
         var done = new CompletableFuture<Void>();
