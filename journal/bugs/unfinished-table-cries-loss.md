@@ -20,3 +20,4 @@ Counting the logs does not serve, since an unfinished merge and a forgotten flus
 A true one is missed only if a table is cut short, and its list is also an earlier one that fits the oldest log. That takes an old log that has come back, or a merge that ended during the forgotten flush.
 
 **Test.** `UnfinishedTableTest` has empty and half-written files after three kinds of past. It also requires the report for a table of the store that is cut short, with a whole list and with one that has forgotten it.
+The six cases of unfinished files fail without the cure. The script that found the bug now logs no error in six kills, of which five left an empty file.
