@@ -8,8 +8,12 @@ The smallest layout that gives every member and standby a machine has 24 of them
 
 ## The answer
 
-**Transfers mostly wait, and are within twice their limit. Messages are five times their limit, and 10,000 a second do not hold once every bank has a spare.**
-The gateways' machines compute, and all others wait. The gateways pay about 1.1 ms for a payment, and as much again that does not depend on the payments: 2.4 cores when idle, and 0.9 to 1.8 ms for each bank and block.
+**Transfers mostly wait, and are within twice their limit. For messages the gateways' machines compute, and all others wait.**
+With `7063c0e9` a message took five times its limit, and 10,000 a second did not hold once every bank had a spare. The gateways paid about 1.1 ms for a payment, and as much again that did not depend on the payments.
+
+**`a9c2a6fd`, which has no naps, waits a quarter less and computes no less.** On five machines of gateways, 10,000 a second still do not hold.
+With the spares on five more they do, at a median of 164 ms and a worst p99 of 264 while the leader dies. That is 2.3 times the limit of the wait, and 12 times that of the CPU.
+[The limits of payments by message](limits-of-messages.md) says what breaks beyond that.
 
 ## The method
 
@@ -103,3 +107,91 @@ Once behind, it stayed behind, and answered 429 to 64,486 calls. In a profile of
 The killed leaders changed little: in the run at 5,000, the longest wait of the kill's two seconds was no longer than any other's. The 801 ms came with the swap, 6 s later.
 
 For transfers the worst banks were on the gateways' machine that lost the most to other tenants, 0.7 cores, and next came the one with two processes of spares. On the other three, no bank's p99 was over 67 ms.
+
+## The second table, of `a9c2a6fd`
+
+This was another set of 24 machines, and four of its five for gateways were among the slowest. The two builds ran in turn, the newer first, each on a fresh ledger. There was time for one run of each, so small differences mean nothing.
+"Wide" adds five machines, so that each process of spares has its own. No answer was wrong.
+
+| Load a second | Build | Fault | Served | Median | Worst bank's p99 | Longest | Timed out or unfinished | Gateways' cores |
+|---|---|---|---|---|---|---|---|---|
+| 60,000 transfers | `7063c0e9` | Leader killed | 59,947 | 44 | 159 | 273 | 0 | 16.9, with the load |
+| | `a9c2a6fd` | Leader killed | 59,932 | 45 | 132 | 228 | 0 | 15.5, with the load |
+| 10,000 messages | `7063c0e9` | Leader killed | 8,586 | 398 | 79,561 | 80,143 | 78,555, and 67,547 in the warm-up | 18.7 |
+| | `a9c2a6fd` | Leader killed | 9,701 | 281 | 71,762 | 75,682 | 14,976, and 24,985 in the warm-up | 19.7 |
+| 5,000 messages | `7063c0e9` | None | 5,001 | 240 | 413 | 568 | 0 | 13.4 |
+| | `a9c2a6fd` | Leader killed 1 s before the measured time | 4,998 | 176 | 327 | 528 | 0 | 15.5 |
+| 1,000 messages | `a9c2a6fd` | None | 1,001 | 119 | 208 | 256 | 0 | 9.5 |
+| 100 messages | `a9c2a6fd` | None | 100 | 97 | 131 | 147 | 0 | 4.5 |
+| **10,000 messages, wide** | `a9c2a6fd` | Leader killed | 10,001 | **164** | **264** | 392 | 0 | 23.2 |
+| 20,000 messages, wide | `a9c2a6fd` | Leader killed, and a profiler for 8 s | 20,004 | 260 | 686 | 1,140 | 0 | 34.5 |
+
+### The phases
+
+| Phase | The limit | Typical | Slowest 1% | Banks' medians: half, 90%, last | Banks' p99: half, 90%, last |
+|---|---|---|---|---|---|
+| A transfer, at 60,000 | 30 | 45 | 100 | 44, 53, 54 | 80, 129, 132 |
+| A message, at 10,000 | 70 | 281 | 60,031 | 307, 364, 410 | 862, 6,312, 71,762 |
+| From when it is due to the offer | 20 | 73 | 565 | 88, 113, 115 | 451, 5,439, 6,291 |
+| From the verdict to the status | 50 | 135 | 387 | 162, 193, 215 | 367, 469, 485 |
+| From the verdict to the credit | 50 | 195 | 461 | 216, 236, 246 | 422, 487, 610 |
+| A message, at 10,000, wide | 70 | 164 | 239 | 168, 174, 178 | 238, 253, 264 |
+| From when it is due to the offer | 20 | 32 | 65 | 32, 34, 34 | 65, 70, 71 |
+| From the verdict to the status | 50 | 92 | 157 | 94, 113, 115 | 144, 183, 188 |
+| From the verdict to the credit | 50 | 131 | 193 | 131, 143, 145 | 194, 209, 215 |
+| The same three at 20,000, wide | 20, 50, 50 | 69, 135, 182 | 253, 272, 328 | | |
+| At 5,000 | 20, 50, 50 | 38, 96, 136 | 94, 167, 210 | | |
+| At 5,000, with `7063c0e9` | 20, 50, 50 | 60, 120, 179 | 118, 245, 287 | | |
+| At 100 | 20, 50, 50 | 17, 51, 79 | 40, 84, 109 | | |
+
+At 100 a second the credit now trails the status by 28 ms, where it was 50. Under load the verdict's two phases hold most of the excess: 42 ms until the status, and 39 more until the credit.
+
+### What the machines did
+
+| | Computing | In the kernel | Sending | MB/s sent | Disk busy, % | Queued | Taken | Idle, % |
+|---|---|---|---|---|---|---|---|---|
+| **60,000 transfers** | | | | | | | | |
+| Members | 1.6, 1.8 | 1.2, 1.3 | 0.5, 0.6 | 13, 17 | 26, 33 | 0.2, 0.3 | 0.3, 0.7 | 61 |
+| Standbys | 0.6, 0.7 | 0.6, 0.8 | 0.2, 0.3 | 22, 26 | 3, 4 | 0.0, 0.0 | 0.6, 0.9 | 79 |
+| Gateways, inside the benchmark | 2.6, 3.6 | 1.1, 1.5 | 0.3, 0.4 | 5, 5 | 33, 52 | 1.0, 6.5 | 0.9, 2.1 | 44 |
+| Watchers | 4.6, 5.0 | 0.7, 0.8 | 0.2, 0.3 | 15, 19 | 20, 26 | 2.8, 4.6 | 0.1, 0.9 | 30 |
+| **10,000 messages** | | | | | | | | |
+| Members | 0.8, 0.9 | 1.0, 1.2 | 0.4, 0.4 | 4, 6 | 19, 37 | 0.1, 0.2 | 0.6, 1.4 | 71 |
+| Standbys | 0.4, 0.5 | 0.6, 0.8 | 0.3, 0.4 | 12, 20 | 2, 3 | 0.0, 0.3 | 0.2, 0.5 | 84 |
+| Gateways, with the benchmark | 3.7, 4.0 | 2.0, 2.1 | 0.5, 0.6 | 15, 19 | 66, 78 | 16.0, 19.9 | 0.3, 1.3 | 25 |
+| Watchers | 1.7, 1.9 | 0.6, 0.7 | 0.2, 0.2 | 6, 8 | 10, 13 | 0.2, 0.3 | 0.1, 0.5 | 69 |
+| **10,000 messages, wide** | | | | | | | | |
+| Members | 0.9, 1.1 | 1.1, 1.2 | 0.5, 0.5 | 3, 7 | 20, 31 | 0.1, 0.2 | 0.2, 1.6 | 74 |
+| Writers, with the benchmark | 2.8, 3.6 | 1.5, 1.6 | 0.4, 0.5 | 9, 11 | 24, 32 | 2.2, 2.7 | 0.2, 0.8 | 45 |
+| Spares | 1.2, 1.6 | 1.0, 1.2 | 0.4, 0.4 | 5, 6 | 15, 22 | 0.1, 0.7 | 0.4, 1.7 | 67 |
+
+In the wide runs the gateways and watchers kept their data on each machine's larger disk, on which a sync takes fewer operations. So two things changed at once.
+
+### What a gateway pays for
+
+| Messages a second | Blocks a second | Writers' cores | Spares' cores | CPU for a payment, ms | Left over for each bank and block, ms |
+|---|---|---|---|---|---|
+| 0 | 5 | 0.9 | 0.9 | | |
+| 100 | 91 | 2.7 | 1.8 | 46 | 1.0 |
+| 1,000 | 211 | 6.5 | 3.0 | 9.4 | 1.0 |
+| 5,000 | 149 | 10.9 | 4.6 | 3.1 | 1.9 |
+| 10,000 | 134 | 12.9 | 6.6 | 2.0 | 1.7 |
+| 10,000, wide | 161 | 15.4 | 7.9 | 2.3 | 2.2 |
+| 20,000, wide | 142 | 19.6 | 14.9 | 1.7 | 2.5 |
+
+The last two rows differ by 1.1 ms for a payment, as in the first table. But the writers' part of that is only 0.4, and the spares' is 0.7.
+Payers turn to the spare when the writer is silent for half a second, so the spares may have taken calls at 20,000. We did not count that.
+**A gateway takes the cores that it finds:** the same load took 19.7 on five machines and 23.2 on ten, since less gathers when nothing queues.
+
+In the writers' profiles at 20,000, Java code is 52 to 61%, RocksDB 12 to 16%, sleeping and waking 9 to 10%, the collector and compilers 4 to 7%, files 4 to 7%, and sockets and signatures 3 to 4% each.
+
+### Why the last were last
+
+On five machines, the last banks were those of the slowest gateways' machine, which also lost 1.0 cores to other tenants and had 20 threads queued. Four of its seven banks had a p99 of 6 to 72 s.
+It fell behind in the warm-up, and caught up 42 s into the measured minute. The fastest machine's banks had a median of 235 ms and a p99 of 661 at most.
+In the wide run there is no tail: the last bank's p99 is 11 ms above that of the 90%. For transfers, the last banks were on the machine that lost 2.1 cores.
+
+### What stands in the way
+
+Half of the gateways' CPU at 10,000 a second does not grow with the payments, and a third of all of it is the spares'. The drill `sites` gives banks no spares unless it kills a writer, so it shows neither.
+The rest is spread thin: no part of a profile stands out, except RocksDB.
