@@ -694,3 +694,4 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [letters-lost-at-a-swap](letters-lost-at-a-swap.md): A standby that took a seat dropped the letters that it was carrying.
 - [page-of-credits-looked-up-again](page-of-credits-looked-up-again.md): An overloaded gateway looked the same credits up again and again.
 - [payments-took-every-connection](payments-took-every-connection.md): Payments took every connection, and verdicts got none.
+- [unfinished-table-cries-loss](unfinished-table-cries-loss.md): A kill in a flush made the next start report a loss.
