@@ -93,3 +93,34 @@ G1 also paused gateways of bare transfers for 27 to 78 ms, which is more than th
 - That trimming a quarter off the largest parts would leave room for short ticks. It paid only for the naps that went.
 - That a quarter of the drill on 12 cores could stand in for it. It timed out in its warm-up, so every decision needed the whole machine.
 - That naps of a few milliseconds were not worth their code. They save a tenth, and at the limit a tenth decides.
+
+## What it all gained
+
+`sites reference --via messages --rate 10000 --fault kill` ran with `7063c0e9` and `c1f568b0` in turn, on one virtual machine of 32 cores. No answer was wrong. Waits are the median, the worst bank's p99 and the longest.
+The machine's first pair, which measured only 20 s, collapsed with both builds and is left out. A first run on unused memory has done so with nearly every build.
+
+| Pair | Build | Waits | Timed out, with the warm-up | Gateways' CPU, ms | Stolen cores | The drill |
+|---|---|---|---|---|---|---|
+| 1 | Before | 357, 1,106, 1,904 | 14,270 | 1.38 | 0.0 | Failed |
+| | After | 474, **74,121**, 78,161 | **134,770,** and 39,130 unfinished | 1.56 | **2.5** | **Failed** |
+| 2 | Before | 342, 579, 1,008 | 4,076 | 1.25 | 0.0 | Failed |
+| | After | 214, 369, 640 | 0 | 1.23 | 0.0 | Passed |
+| 3 | Before | 338, 514, 1,281 | 0 | 1.22 | 0.0 | Failed |
+| | After | 213, 326, 485 | 0 | 1.23 | 0.0 | Passed |
+
+**Waits fell by over a third, and the CPU did not fall.** The aim was three runs of three with a worst p99 under 300 ms. Two held, 26 and 69 ms above that, and one collapsed while other tenants took 2.5 cores.
+The drill fills its machine to the last step of `Gathering`, so these figures include the rests. The goals of 0.4 ms and a median of 140 ms are missed by three times and by half.
+
+Bare transfers are no slower. `sites reference --rate 60000 --accounts 1000000 --seconds 25 --fault kill` had a median of 43 ms in all six runs in turn, and a worst p99 of 84, 64 and 67 ms before and 71, 59 and 61 after.
+That was `d5608398`, which lacks only a fix of the store's start.
+
+## What stands in the way
+
+| Obstacle | The measurement | A next step |
+|---|---|---|
+| The cost is spread thin | XML is 16% of a gateway, RocksDB 14%, HTTP 10% and sleeping and waking about 8%. Cutting a quarter off the first gave 5% | A payment still makes well over 100 KB of garbage. Fewer objects and stages would take a new engine |
+| Each block costs every bank and member | [1 to 2.5 ms for each bank and block](where-the-time-goes.md#what-a-gateway-pays-for), and three cores of members between convoys of 96 ms and 24 | A leader that makes one block of a convoy. Members judge it by its interval, so that needs a model |
+| Spares | A third of the gateways' CPU at full size, which this drill does not show | A spare that nobody polls need not be a full payee |
+| A swap throws compiled code away | For about a second the compilers take 2 to 3 more cores, and the p99 is 400 to 570 ms. That sets the worst bank's p99 | Have gateways keep the rare branches of the few methods that a swap touches |
+| There is no slack | The drill takes 21 of the 27 cores that its machine gives, and an overload in the warm-up lasts for a minute | Refused payments come back too late to pay: see [the limits](limits-of-messages.md) |
+| The credit trails the status | By 43 ms at the median, of which 20 are two more trips of votes | [The last leg](the-last-leg.md) |

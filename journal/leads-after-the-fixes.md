@@ -31,3 +31,18 @@ A cure for the writes that a waking gateway takes in an outage was built, and ta
 | A deletion | The payer's state `Doubting`, which the courier's one rule should have made needless |
 
 The first whole run of CI on the fixes failed for four causes, all mended since. `backup.txt` was not listed among the new forms, and an archive of the preview was missing. A new test took `queued` for a final answer, and two stages installed the same packages at once.
+
+## Leads that the test of the faster gateways left
+
+An independent record had 479,372 payments in eight runs, of which most were offered by two to four banks at once, under about 125 faults. Three runs crossed the upgrade from the preview and the switch of the rules.
+The ledger declined 33,209 transfers as `already_credited`. There was no second credit, no false final answer and no untold credit. It found [one false report](bugs/unfinished-table-cries-loss.md), whose cure no independent test has tried.
+
+| Lead | Basis |
+|---|---|
+| After an overload, [22 payees had not heard of a rejection](limits-of-messages.md) within 20 s | Seen once |
+| A kill just after a compaction may make `Salvage` copy obsolete files back, and so revive deleted rows | Read |
+| While HTTP threads rest, a streamed answer can wait up to 6 ms for each chunk | Read |
+| A store that `7063c0e9` wrote has the record's texts in an earlier form, which is not read rightly. No release wrote that form | Read |
+
+**Not tried:** resting threads on an unchanged build other than by `bench`, unknown rules on real processes, lying members against the shared certificates, a suspension on shared connections, the cursor and stored texts after a merge of small files or a restore, and the flags of lost offers.
+The two new rows about look-alike payments and a payee's old row among the known issues have no marked test yet.
