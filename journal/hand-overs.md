@@ -118,7 +118,7 @@ That was `d5608398`, which lacks only a fix of the store's start.
 
 | Obstacle | The measurement | A next step |
 |---|---|---|
-| The cost is spread thin | XML is 16% of a gateway, RocksDB 14%, HTTP 10% and sleeping and waking about 8%. Cutting a quarter off the first gave 5% | A payment still makes well over 100 KB of garbage. Fewer objects and stages would take a new engine |
+| The cost is spread thin | XML is 16% of a gateway, RocksDB 14%, HTTP 10% and sleeping and waking about 8%. Cutting a quarter off the first gave 5% | Far fewer objects and stages for a payment, which takes a new engine |
 | Each block costs every bank and member | [1 to 2.5 ms for each bank and block](where-the-time-goes.md#what-a-gateway-pays-for), and three cores of members between convoys of 96 ms and 24 | A leader that makes one block of a convoy. Members judge it by its interval, so that needs a model |
 | Spares | A third of the gateways' CPU at full size, which this drill does not show | A spare that nobody polls need not be a full payee |
 | A swap throws compiled code away | For about a second the compilers take 2 to 3 more cores, and the p99 is 400 to 570 ms. That sets the worst bank's p99 | Have gateways keep the rare branches of the few methods that a swap touches |
