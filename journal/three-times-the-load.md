@@ -8,7 +8,7 @@ All runs here had eight cores of a 32-core virtual machine, whose other cores we
 
 ## The drill
 
-**It passed in one run of three, so the 80% is not yet shown to hold.** These are all the runs that were made.
+**On an idle machine a warm gateway keeps the 80%, and a cold one does not.** These are all the runs that were made. The first four were on a crowded machine.
 
 | Build | The gateway's cores | Capacity found | Cold | Warm | Result |
 |---|---|---|---|---|---|
@@ -16,10 +16,12 @@ All runs here had eight cores of a 32-core virtual machine, whose other cores we
 | With them, and without [the beat](beat.md) | 4, the drill's default | 3,888 | 91% | 98% | **Passed** |
 | The same | 2 | 904 | 71% | 61% | Failed |
 | The same | 4 | 1,782 | 215% | 66% | Failed |
+| `c1f568b0`, on an idle machine | 4 | 2,979 | 59% | 92% | Failed |
+| The same | 4 | 4,004 | 69% | 96% | Failed |
 
 The run that passed was lucky in its capacity: under the overload, its best 4 s served about 5,900 a second.
 
-In the last run the machine's load rose to 159. Its cold gateway certified 3,830 a second, which is twice the capacity that had been found a minute earlier. The warm one then fell from about 2,200 to 600. The likely cause is the machine, but that was not measured, so **a fault that shows only after a minute or two is not ruled out.** The drill needs repeating on an idle machine.
+In the fourth run the machine's load rose to 159. Its cold gateway certified 3,830 a second, which is twice the capacity that had been found a minute earlier. The warm one then fell from about 2,200 to 600. The likely cause is the machine, but that was not measured, so **a fault that shows only after a minute or two is not ruled out.** The drill needs repeating on an idle machine.
 
 On two cores the gateway has the sandbox's flags, with no optimising compiler, so the change to the compilers does not reach it. Its capacity of 904 comes from a span in which one second released a pile of 2,327, and its usual rate there was about 550. Its warm overload served 551 a second, where the older build's had served 690. Whether noise or the loss of the beat did that is not known.
 
