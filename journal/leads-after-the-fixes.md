@@ -46,3 +46,5 @@ The ledger declined 33,209 transfers as `already_credited`. There was no second 
 
 **Not tried:** resting threads on an unchanged build other than by `bench`, unknown rules on real processes, lying members against the shared certificates, a suspension on shared connections, the cursor and stored texts after a merge of small files or a restore, and the flags of lost offers.
 The two new rows about look-alike payments and a payee's old row among the known issues have no marked test yet.
+`ReplyConnectionsTest` was never run with its fix taken out, and the swamped gateway that [looked its credits up again](bugs/page-of-credits-looked-up-again.md) was not run again by itself.
+The changes for spares and idle banks were not timed one by one, and neither was what nine compiler threads cost a restart after a blackout.
